@@ -1,13 +1,15 @@
 # Renewals of ancestors' leases far exceed a client's calls
 
-Status: open
+Status: open for the first seconds below a path
 
 **Found by** a tester model.
 
 **Symptom.** At one `stat` per second, a `stat` costs 11 requests. With 3,000 clients, the shard of a shared ancestor gets 5,700 renewals per second.
 
-**Cause.** Each client renews the lease of each recently used ancestor twice per second, in a request of its own.
+**Cause.** Each client renewed the lease of each recently used ancestor twice per second, in a request of its own to that directory's home.
 
-**Proposed fix.** Renew all leases of a shard in one request, and only while the calls save more requests than the renewals cost.
+**Fix.** One request to one of 16 shards renews all leases of a client's [stable directories](../stable-directories.md).
 
-**Test.** `test_operation_costs.py::test_rare_stats_cause_few_renewals_of_ancestors`.
+**What remains.** A directory is stable only from its third renewal on. Six calls of a new client, a second apart, still send 55 requests.
+
+**Tests.** `StableDirectoryTest.OneRequestRenewsAllLeases`. `test_operation_costs.py::test_rare_stats_cause_few_renewals_of_ancestors` shows the remainder.

@@ -20,6 +20,7 @@ NameResolver::NameResolver(Session& session, LeaseCache& leases, FileTable& file
 proto::ReadOptions NameResolver::make_read_options(const LookupOptions& options) const {
   proto::ReadOptions read_options;
   read_options.set_requests_lease(leases_.requests_lease());
+  leases_.add_renewal_shard(read_options);
   read_options.set_requests_holders(options.needs_directory_times);
   if (options.expects_read) read_options.set_content_limit(kControlPayloadBytes);
   return read_options;
@@ -143,7 +144,7 @@ Task<Result<Attributes>> NameResolver::get_attributes(FileId file_id, proto::Rea
 
 Attributes NameResolver::accept_attributes(const EntryName& name, proto::ShardReply& reply, Buffer content,
                                            Instant request_time) {
-  leases_.accept_lease(name, reply.attributes(), reply.lookup().lease_ms(), request_time);
+  leases_.accept_lease(name, reply, request_time);
   files_.observe_attributes(reply.attributes());
   if (reply.lookup().has_content()) files_.get_contents().insert_whole_file(reply.attributes(), std::move(content));
   return std::move(*reply.mutable_attributes());

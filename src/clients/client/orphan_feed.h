@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "routing/router.h"
@@ -18,9 +19,13 @@ class OrphanFeed {
   Duration get_poll_interval() const { return poll_interval_; }
   // Postpones the reclamation of a file of any type. Fails with kFileDeleted if it is too late.
   Task<Status> renew_orphan(FileId file_id);
+  // The same with few requests for each home. Returns the files for which it is too late.
+  Task<std::vector<FileId>> renew_orphans(const std::vector<FileId>& file_ids);
 
  private:
   ShardId select_relay();
+  Task<> renew_at_shard(ShardId shard, std::span<const FileId> file_ids, std::vector<FileId>& deleted_ids);
+  Task<> renew_skipped_orphan(FileId file_id, ScopeGuard slot, std::vector<FileId>& deleted_ids);
 
   Router& router_;
   std::optional<ShardId> relay_;

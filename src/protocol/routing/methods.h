@@ -46,8 +46,10 @@ inline bool is_from_server(const proto::ShardRequest& request) {
     case proto::ShardRequest::kChangeDelegation:
     case proto::ShardRequest::kRecall:
     case proto::ShardRequest::kPollOrphans:
+    case proto::ShardRequest::kRenewOrphans:
     case proto::ShardRequest::kGetLayout:
     case proto::ShardRequest::kReleaseLease:
+    case proto::ShardRequest::kRenewLeases:
     case proto::ShardRequest::kBeginListing:
     case proto::ShardRequest::kConfirmListing:
     case proto::ShardRequest::kContinueListing:

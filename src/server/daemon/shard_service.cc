@@ -14,6 +14,7 @@
 #include "namespace/lookup.h"
 #include "namespace/name_changes.h"
 #include "namespace/orphan_relay.h"
+#include "namespace/renewal_service.h"
 #include "namespace/retained_copies.h"
 #include "namespace/sender_confirmation.h"
 #include "namespace/write_delegations.h"
@@ -42,7 +43,7 @@ constexpr Duration kSpaceMeasurementDelay = 2 * RaftOptions().tick_interval;
 
 bool is_foreground_request(const Request& request) {
   return request.call.get_role() < Role::kServer && !request.message.has_get_report() && !request.message.has_ping() &&
-         !request.message.has_poll_orphans();
+         !request.message.has_poll_orphans() && !request.message.has_renew_leases();
 }
 
 // Whether a shard with ShardRecord.awaits_rebuild executes the request: it reveals and changes no file, finishes an
@@ -52,6 +53,7 @@ bool is_allowed_before_rebuild(const proto::ShardRequest& message, Role role) {
     case Operation::kPing:
     case Operation::kGetReport:
     case Operation::kReleaseLease:
+    case Operation::kRecallLeases:
     case Operation::kPollOrphans:
     case Operation::kListOrphans:
     case Operation::kResolve:
@@ -350,6 +352,8 @@ class ShardService::Implementation {
         return handle_recall(shard_, request);
       case Operation::kPollOrphans:
         return make_ready_task<Status>(orphan_relay_.handle_poll_orphans(request));
+      case Operation::kRenewOrphans:
+        return make_ready_task<Status>(handle_renew_orphans(shard_, request));
       case Operation::kListOrphans:
         return make_ready_task<Status>(handle_list_orphans(shard_, request));
       case Operation::kGetLayout:
@@ -358,6 +362,10 @@ class ShardService::Implementation {
         shard_.leases.release(FileId{request.message.release_lease().directory_id()}, request.message.client_id(),
                               std::numeric_limits<Timestamp>::max());
         return make_ready_task<Status>({});
+      case Operation::kRenewLeases:
+        return make_ready_task<Status>(renewal_service_.handle_renew_leases(request));
+      case Operation::kRecallLeases:
+        return renewal_service_.handle_recall_leases(request);
       case Operation::kBeginListing:
         return listings_.handle_begin(request);
       case Operation::kConfirmListing:
@@ -432,6 +440,7 @@ class ShardService::Implementation {
   Compactor compactor_{shard_};
   FileLockService file_locks_{shard_};
   OrphanRelay orphan_relay_{shard_};
+  RenewalService renewal_service_{shard_};
   ListingService listings_{shard_};
   ListingCoordinator listing_coordinator_{shard_};
   StagingSpace staging_space_{shard_, rpc_};

@@ -43,7 +43,9 @@ void reply_with_inode(NamespaceShard& shard, Request& request, Inode& inode, con
     shard.accesses.record_access(make_subject(SubjectKind::kLease, inode.get_id()), request.message);
     if (options.requests_holders()) reply_with_holders(shard, request, inode.get_id());
     if (options.requests_lease() && inode.has_name()) {
+      const bool is_renewal = shard.leases.has_lease(inode.get_id(), request.message.client_id());
       request.reply.mutable_lookup()->set_lease_ms(issue_directory_lease(shard, request, inode.get_id()));
+      shard.stable_directories.record_lease(request, inode.get_id(), options, is_renewal);
     }
     if (options.requests_name()) reply_with_name(shard, request, inode.get_id());
   } else if (options.content_limit() > 0 && inode.get_attributes().size() <= options.content_limit()) {

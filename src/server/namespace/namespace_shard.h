@@ -3,6 +3,7 @@
 #include "namespace/active_moves.h"
 #include "namespace/range_acquirer.h"
 #include "namespace/running_writes.h"
+#include "namespace/stable_directories.h"
 #include "namespace/widening_triggers.h"
 #include "shard/change_watch.h"
 #include "shard/handle_table.h"
@@ -19,7 +20,8 @@ struct NamespaceShard : Shard {
       : Shard(shard_leadership, shard_router, shard_options),
         rpc(endpoint),
         client_channels(channels),
-        leases(runtime, rpc, leadership, options.directory_lease_duration, may_have_directories()),
+        leases(runtime, rpc, leadership, stable_directories, options.directory_lease_duration,
+               may_have_directories() || Batch(store).contains(kRenewalMarkerKey)),
         handles(runtime, rpc, leadership, options.handle_timeout) {
     if (may_have_directories())
       accesses.record_inherited_leases(leadership.get_predecessor_contact_time() + options.directory_lease_duration);
@@ -27,6 +29,7 @@ struct NamespaceShard : Shard {
 
   RpcEndpoint& rpc;
   ClientChannels& client_channels;
+  StableDirectories stable_directories{*this};
   LeaseTable leases;
   HandleTable handles;
   ChangeWatchers entry_watchers;  // Notified when a directory's entries change or get an intent.

@@ -1,5 +1,6 @@
 #include "namespace/orphan_relay.h"
 
+#include "namespace/inode.h"
 #include "routing/orphan_blocks.h"
 
 namespace hlfs {
@@ -30,6 +31,24 @@ Status handle_list_orphans(Shard& shard, Request& request) {
                       page.add_file_ids(item.file_id);
                       return true;
                     });
+  return {};
+}
+
+Status handle_renew_orphans(NamespaceShard& shard, Request& request) {
+  proto::RenewOrphansReply& reply = *request.reply.mutable_renew_orphans();
+  for (const uint64_t id : request.message.renew_orphans().file_ids()) {
+    const FileId file_id{id};
+    if (!shard.locks.is_readable(make_inode_lock(file_id))) {
+      reply.add_skipped_ids(file_id);
+    } else if (const Result<Inode> inode = locate_inode(shard, request.rows, file_id)) {
+      // All mounts share this handle. One with the sender's id would also keep its locks and its delegation.
+      shard.handles.renew(file_id, /*client_id=*/0, nullptr);
+    } else if (has_error(inode, ErrorCode::kFileDeleted)) {
+      reply.add_deleted_ids(file_id);
+    } else {
+      reply.add_skipped_ids(file_id);
+    }
+  }
   return {};
 }
 

@@ -6,12 +6,14 @@
 #include <map>
 #include <vector>
 
+#include "namespace/namespace_shard.h"
 #include "shard/request.h"
 
 namespace hlfs {
 
 // ListOrphans: the orphans of this shard.
 Status handle_list_orphans(Shard& shard, Request& request);
+Status handle_renew_orphans(NamespaceShard& shard, Request& request);
 
 // Collects orphans while they are requested. A mount polls one relay, a relay polls one shard of each block of
 // consecutive shards, and that one lists the orphans of its block. See get_orphan_block_bit_count().

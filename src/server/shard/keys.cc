@@ -111,6 +111,7 @@ std::string make_marker_key(const proto::TransactionId& transaction_id) {
   return join_fields(kMarkerPrefix, transaction_id.coordinator(), transaction_id.term(), transaction_id.sequence());
 }
 
+std::string make_stable_directory_key(FileId directory_id) { return join_fields('L', directory_id.value); }
 std::string make_history_key(uint64_t term_id) { return join_fields(kHistoryKey, term_id); }
 std::string make_fence_key(ShardId coordinator) { return join_fields('T', coordinator.value); }
 

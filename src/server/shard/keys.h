@@ -23,6 +23,8 @@
 //   'H' coordinator:4 term:8 sequence:8   ProvisionalRecord
 //   'C' coordinator:4 term:8 sequence:8   CommitRecord
 //   'X' client_id:8 slot:4                ClientRecord
+//   'L' directory_id:8                    StableDirectory
+//   'J'                                   empty: the shard has served as a renewal shard
 //   'M'                                   ShardState
 //   'V'                                   HistoryPosition: the latest one
 //   'V' term_id:8                         HistoryPosition: the last one of an earlier term
@@ -82,6 +84,7 @@ struct NameInDirectory {
 
 inline constexpr std::string_view kShardStateKey = "M";
 inline constexpr std::string_view kHistoryKey = "V";
+inline constexpr std::string_view kRenewalMarkerKey = "J";
 inline constexpr std::string_view kFilePrefix = "F";
 inline constexpr std::string_view kPrecopiedBlobPrefix = "B";
 inline constexpr std::string_view kPrecopyProgressKey = "D";
@@ -109,6 +112,7 @@ std::string make_shared_locks_key(FileId file_id, uint64_t client_id);
 std::string make_placement_key(FileId file_id);
 std::string make_forward_key(FileId file_id);
 std::string make_residue_key(FileId file_id);
+std::string make_stable_directory_key(FileId directory_id);
 std::string make_precopied_blob_key(ShardId source_shard, const proto::BlobId& original_id);
 // With an empty `key`, returns the prefix of the layer.
 std::string make_saved_row_key(uint64_t snapshot_id, std::string_view key);

@@ -18,32 +18,48 @@ constexpr int kMaximumExportedLeaseCount = 65536;
 
 }  // namespace
 
-LeaseTable::LeaseTable(Runtime& runtime, RpcEndpoint& rpc, const Leadership& leadership, Duration lease_duration,
-                       bool may_have_inherited_leases)
+LeaseTable::LeaseTable(Runtime& runtime, RpcEndpoint& rpc, const Leadership& leadership, RemoteLeases& remote_leases,
+                       Duration lease_duration, bool may_have_inherited_leases)
     : runtime_(runtime),
       rpc_(rpc),
       leadership_(leadership),
+      remote_leases_(remote_leases),
       lease_duration_(lease_duration),
       inherited_expiry_(leadership.get_predecessor_contact_time() + (may_have_inherited_leases ? lease_duration : 0s)),
       expiry_timer_(runtime) {}
 
-Duration LeaseTable::issue_lease(FileId directory_id, uint64_t client_id, const ChannelHandle& channel,
-                                 Timestamp request_time) {
+Duration LeaseTable::compute_lease_duration() const {
   const Instant now = runtime_.get_time();
   if (now >= leadership_.get_contact_time() + lease_duration_) return 0s;
   // The client's margin for the clock rates covers only the issued part of `lease_duration_`.
   const Duration contact_age = now - leadership_.get_contact_time();
   const Duration duration = lease_duration_ - contact_age - 3 * contact_age / kClockRateTolerance;
-  if (duration < 1ms) return 0s;
+  return duration < 1ms ? 0s : duration;
+}
+
+bool LeaseTable::add_lease(FileId directory_id, uint64_t client_id, const ChannelHandle& channel,
+                           Timestamp request_time) {
   Directory& directory = directories_[directory_id];
-  if (directory.revocation_count > 0) return 0s;
+  if (directory.revocation_count > 0) return false;
   Lease& lease = directory.leases_by_client[client_id];
-  lease = {channel, now + lease_duration_, std::max(lease.request_time, request_time)};
+  lease = {channel, runtime_.get_time() + lease_duration_, std::max(lease.request_time, request_time)};
   schedule_expiry();
-  return duration;
+  return true;
+}
+
+Duration LeaseTable::issue_lease(FileId directory_id, uint64_t client_id, const ChannelHandle& channel,
+                                 Timestamp request_time) {
+  const Duration duration = compute_lease_duration();
+  return duration > 0s && add_lease(directory_id, client_id, channel, request_time) ? duration : 0s;
+}
+
+bool LeaseTable::has_lease(FileId directory_id, uint64_t client_id) const {
+  const auto directory = directories_.find(directory_id);
+  return directory != directories_.end() && directory->second.leases_by_client.contains(client_id);
 }
 
 void LeaseTable::release(FileId directory_id, uint64_t client_id, Timestamp release_time) {
+  remote_leases_.release_lease(directory_id, client_id, release_time);
   const auto directory = directories_.find(directory_id);
   if (directory == directories_.end()) return;
   auto& leases = directory->second.leases_by_client;
@@ -85,11 +101,12 @@ void LeaseTable::add_observer(FileId directory_id, uint64_t client_id, const Cha
 }
 
 Task<> LeaseTable::announce_change(FileId directory_id, uint64_t client_id) {
-  const auto observers = observers_.extract(directory_id);
-  if (observers.empty()) co_return;
   TaskScope calls;
-  for (const auto& [observer_id, observer] : observers.mapped()) {
-    if (observer_id != client_id) calls.spawn(notify_observer(directory_id, observer.channel.lock()));
+  calls.spawn(remote_leases_.announce_change(directory_id, client_id));
+  if (const auto observers = observers_.extract(directory_id)) {
+    for (const auto& [observer_id, observer] : observers.mapped()) {
+      if (observer_id != client_id) calls.spawn(notify_observer(directory_id, observer.channel.lock()));
+    }
   }
   co_await calls.wait_until_empty();
 }
@@ -150,14 +167,27 @@ Task<> LeaseTable::recall_lease(FileId directory_id, uint64_t client_id, Lease l
   while (runtime_.get_time() < lease.expiry) co_await sleep_for(runtime_, lease.expiry - runtime_.get_time());
 }
 
-Task<ScopeGuard> LeaseTable::revoke(FileId directory_id) {
+ScopeGuard LeaseTable::begin_revocation(FileId directory_id) {
   Directory& directory = directories_[directory_id];
   ++directory.revocation_count;
-  ScopeGuard revocation([this, &directory, directory_id] {
+  return ScopeGuard([this, &directory, directory_id] {
     if (--directory.revocation_count == 0 && directory.leases_by_client.empty()) directories_.erase(directory_id);
   });
+}
+
+Task<ScopeGuard> LeaseTable::revoke(FileId directory_id) {
+  ScopeGuard revocation = begin_revocation(directory_id);
+  TaskScope remote_recall;
+  remote_recall.spawn(remote_leases_.recall_leases(directory_id));
+  std::ignore = co_await revoke_locally(directory_id);
+  co_await remote_recall.wait_until_empty();
+  co_return revocation;
+}
+
+Task<ScopeGuard> LeaseTable::revoke_locally(FileId directory_id) {
+  ScopeGuard revocation = begin_revocation(directory_id);
   TaskScope recalls;
-  for (const auto& [client_id, lease] : std::map(directory.leases_by_client)) {
+  for (const auto& [client_id, lease] : std::map(directories_.at(directory_id).leases_by_client)) {
     recalls.spawn(recall_lease(directory_id, client_id, lease));
   }
   co_await recalls.wait_until_empty();

@@ -14,6 +14,8 @@ namespace hlfs {
 struct ShardOptions {
   // A new leader waits this long before it changes a directory, and a failover must end within 2 s.
   Duration directory_lease_duration = 1750ms;
+  // A directory becomes stable at this many renewals of its leases, which cost about as much as that log entry.
+  size_t stable_renewal_count = 2;
   // A file without names, and a client's file locks, survive an outage of this duration; see HandleTable.
   Duration handle_timeout = 10s;
   int maximum_lock_count = 8192;  // Of one file.

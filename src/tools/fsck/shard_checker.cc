@@ -58,6 +58,12 @@ bool ShardChecker::add_typed_row(std::string_view key, std::string_view value) {
     case 'I':
       report_.add_violation("unresolved_intent", "shard={} key={}", shard_, quote_bytes(key));
       return true;
+    case 'J':
+      return key.size() == 1;
+    case 'L': {
+      proto::StableDirectory directory;
+      return key.size() == 9 && parse_message(value, directory);
+    }
     case 'M':
       return key.size() == 1 && parse_message(value, stored_state_);
     case 'N':

@@ -65,15 +65,15 @@ def test_one_hole_punch_costs_no_more_than_many_small_ones(start_cluster):
 def test_mount_renews_few_remotely_deleted_files_that_are_not_open(start_cluster):
     cluster = start_cluster(1, 1, 1)
     file_count = 30_000
-    with expect_failure("remote-bulk-delete-stalls-mount", is_intermittent=True):
-        create_empty_files(cluster, "/old", range(file_count))
-        assert subprocess.run(["du", "-s", cluster.get_mount(0) / "old"]).returncode == 0
-        # The pause creates the backlog that a larger deletion creates on a running mount.
-        with pause_processes(cluster.get_mount_pid(0)):
-            assert list_failed_paths(cluster, [f"/old/{index}" for index in range(file_count)],
-                                     lambda client, path: client.unlink(path), thread_count=32) == []
-        time.sleep(8)
-        assert count_requests(cluster)["renew_handle"] < file_count // 100
+    create_empty_files(cluster, "/old", range(file_count))
+    assert subprocess.run(["du", "-s", cluster.get_mount(0) / "old"]).returncode == 0
+    # The pause creates the backlog that a larger deletion creates on a running mount.
+    with pause_processes(cluster.get_mount_pid(0)):
+        assert list_failed_paths(cluster, [f"/old/{index}" for index in range(file_count)],
+                                 lambda client, path: client.unlink(path), thread_count=32) == []
+    time.sleep(8)
+    counts = count_requests(cluster)
+    assert counts["renew_handle"] + counts["renew_orphans"] < file_count // 100
 
 
 def test_unfinished_listings_keep_no_write_buffers(start_cluster):

@@ -7,6 +7,7 @@
 #include "history/workload/operations.h"
 #include "simulation/campaign/delegated_file.h"
 #include "simulation/campaign/fault_injector.h"
+#include "simulation/campaign/leased_directories.h"
 #include "simulation/campaign/locked_counter.h"
 #include "simulation/campaign/snapshot_workload.h"
 
@@ -54,6 +55,7 @@ class SeedRun {
     for (size_t index = 0; index < configuration_.client_count; ++index) load.start_client();
     if (configuration_.has_locked_counter) HLFS_TRY(start_workload(counter_, "locks", load));
     if (configuration_.has_delegated_file) HLFS_TRY(start_workload(delegated_file_, "delegations", load));
+    if (has_leased_directories()) HLFS_TRY(start_workload(leased_directories_, "leases", load));
 
     FaultInjector injector(cluster_, load, *deletion_checker_, configuration_);
     cluster_.set_step_hook([&](ProtocolStep step) { return handle_step(step, load, injector); });
@@ -62,11 +64,13 @@ class SeedRun {
     load.request_stop();
     counter_.request_stop();
     delegated_file_.request_stop();
+    leased_directories_.request_stop();
     const Status heal_status = injector.heal_faults();
     has_injected_disk_faults_ = injector.has_injected_disk_faults();
     HLFS_TRY(heal_status ? load.stop() : heal_status);
     if (has_snapshots()) HLFS_TRY(snapshots_.stop_operator());
     if (configuration_.has_locked_counter) HLFS_TRY(check_workload(counter_));
+    if (has_leased_directories()) HLFS_TRY(check_workload(leased_directories_));
     return configuration_.has_delegated_file ? check_workload(delegated_file_) : Status();
   }
 
@@ -91,6 +95,8 @@ class SeedRun {
     if (has_snapshots()) HLFS_TRY(snapshots_.check_snapshots());
     return cluster_.check_final_state();
   }
+
+  bool has_leased_directories() const { return configuration_.cluster.seed % 5 == 1; }
 
   Status check_workload(auto& workload) {
     HLFS_TRY(cluster_.run_task(cluster_.get_admin().wait_until_serving(5min)));
@@ -159,10 +165,11 @@ class SeedRun {
   bool has_injected_disk_faults_ = false;
   LockedCounter counter_;
   DelegatedFile delegated_file_;
+  LeasedDirectories leased_directories_;
   SimulatedCluster cluster_;
   Simulator& simulator_;
   std::optional<DeletionChecker> deletion_checker_{std::in_place, cluster_};
-  SnapshotWorkload snapshots_{cluster_, {"locks", "delegations"}};
+  SnapshotWorkload snapshots_{cluster_, {"locks", "delegations", "leases"}};
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "fuse/nodes/orphan_keeper.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "common/event_counter.h"
@@ -23,13 +24,15 @@ Task<> OrphanKeeper::poll_orphans() {
     co_await sleep_for(runtime_, feed_.get_poll_interval());
     // The feed can overtake the reply to a lookup, so each file is examined twice.
     const std::vector<FileId> previous_ids = std::exchange(file_ids, co_await feed_.fetch_orphans());
+    std::vector<FileId> new_ids;
     for (const std::vector<FileId>* ids : {&previous_ids, &std::as_const(file_ids)}) {
       for (const FileId file_id : *ids) {
         if (nodes_.find_nodes(file_id).empty() || !orphan_ids_.insert(file_id).second) continue;
         drop_queue_.push_back(file_id);
-        tasks_.spawn(renew_until_forgotten(file_id));
+        new_ids.push_back(file_id);
       }
     }
+    if (!new_ids.empty()) tasks_.spawn(renew_until_forgotten(std::move(new_ids)));
     if (dropping_.empty()) dropping_.spawn(drop_entries());
   }
 }
@@ -77,15 +80,21 @@ Task<> OrphanKeeper::wait_for_notification() {
   if (drop_ && drop_->uses_notification) co_await wait_with_timeout(runtime_, entry_dropped_, kDropTimeout);
 }
 
-Task<> OrphanKeeper::renew_until_forgotten(FileId file_id) {
+Task<> OrphanKeeper::renew_until_forgotten(std::vector<FileId> file_ids) {
+  const auto erase_orphans = [&](const auto& is_finished) {
+    std::erase_if(file_ids, [&](FileId file_id) { return is_finished(file_id) && orphan_ids_.erase(file_id) != 0; });
+  };
   // Most nodes are forgotten at once, and a renewal would delay their reclamation.
   co_await sleep_for(runtime_, feed_.get_poll_interval() / 4);
-  while (!nodes_.find_nodes(file_id).empty()) {
+  while (true) {
+    erase_orphans([this](FileId file_id) { return nodes_.find_nodes(file_id).empty(); });
+    if (file_ids.empty()) co_return;
     count_event<"fuse.orphan_renewed">();
-    if (has_error(co_await feed_.renew_orphan(file_id), ErrorCode::kFileDeleted)) break;
+    std::vector<FileId> deleted_ids = co_await feed_.renew_orphans(file_ids);
+    std::ranges::sort(deleted_ids);
+    erase_orphans([&](FileId file_id) { return std::ranges::binary_search(deleted_ids, file_id); });
     co_await sleep_for(runtime_, feed_.get_poll_interval());
   }
-  orphan_ids_.erase(file_id);
 }
 
 }  // namespace hlfs

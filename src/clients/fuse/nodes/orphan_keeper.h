@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "client/client.h"
 #include "client/orphan_feed.h"
@@ -38,7 +39,7 @@ class OrphanKeeper {
   Task<> poll_orphans();
   Task<> drop_entries();
   Task<> drop_entry(Drop drop);
-  Task<> renew_until_forgotten(FileId file_id);
+  Task<> renew_until_forgotten(std::vector<FileId> file_ids);
   const KernelEntry* find_entry(FileId file_id);
 
   Runtime& runtime_;
