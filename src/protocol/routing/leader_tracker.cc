@@ -9,6 +9,8 @@ namespace {
 
 // The other members are probed at this interval while a request has been unanswered for at least as long.
 constexpr Duration kProbeInterval = 200ms;
+// The same for the requests of a rebalance that wait for transfers, which take seconds without any fault.
+constexpr Duration kTransferProbeInterval = 3s;
 constexpr Duration kMapRefreshDelay = 1s;
 // A guess that names a slow server is used for this long. It exceeds the delay of the retry after a redirect.
 constexpr Duration kSlowLeaderGuessLifetime = 250ms;
@@ -17,6 +19,10 @@ constexpr Duration kSlowLeaderGuessLifetime = 250ms;
 bool is_read(const proto::ShardRequest& request) {
   return request.operation_case() <= proto::ShardRequest::kAcquireRange && !request.has_request_id() &&
          (!request.has_ping() || request.has_clock_limit_ns()) && !request.has_release_lease();
+}
+
+bool awaits_background_transfer(const proto::ShardRequest& request) {
+  return request.has_precopy_blobs() || (request.stage_rows().is_throttled() && !request.stage_rows().is_urgent());
 }
 
 bool has_server(const proto::ClusterMap& map, uint32_t server) {
@@ -43,6 +49,7 @@ Task<Status> LeaderTracker::send_request(proto::ShardRequest& request, proto::Sh
   attempt.server = select_server(map->shards(shard), state);
   attempt.start_time = runtime_.get_time();
   attempt.progress_time = options.progress_time;
+  attempt.awaits_transfer = awaits_background_transfer(request);
   state.attempts.push_back(attempt);
   if (!std::exchange(state.is_watched, true)) tasks_.spawn(watch_attempts(shard));
 
@@ -139,7 +146,11 @@ const LeaderTracker::Attempt* LeaderTracker::find_unanswered_attempt(ShardState&
   for (const Attempt& attempt : state.attempts) {
     if (now - attempt.start_time < kProbeInterval) break;
     const bool has_progress = attempt.get_progress_time() > std::max(attempt.start_time, now - kProgressTimeout);
-    if (!has_progress && attempt.server != replying_server) return &attempt;
+    if (has_progress || attempt.server == replying_server) continue;
+    if (!attempt.awaits_transfer) return &attempt;
+    if (now < std::max(attempt.start_time, state.transfer_probe_time) + kTransferProbeInterval) continue;
+    state.transfer_probe_time = now;
+    return &attempt;
   }
   return nullptr;
 }

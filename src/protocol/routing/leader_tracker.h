@@ -32,6 +32,7 @@ class LeaderTracker {
     ServerId server;
     Instant start_time;
     const Instant* progress_time = nullptr;  // See CallOptions.
+    bool awaits_transfer = false;
     Notifier finished;
 
     Instant get_progress_time() const { return progress_time != nullptr ? *progress_time : start_time; }
@@ -41,7 +42,8 @@ class LeaderTracker {
     size_t next_member_index = 0;
     Instant guess_time = Instant::min();  // Of the latest evidence about the leader.
     Instant next_refresh_time;
-    std::optional<ServerId> replying_server;  // It has answered as the leader since the last check for probes.
+    Instant transfer_probe_time = Instant::min();  // Of the last probes for an attempt that awaits a transfer.
+    std::optional<ServerId> replying_server;       // It has answered as the leader since the last check for probes.
     bool is_watched = false;
     std::set<ServerId> probed_members;  // Their probes wait for a slot or for an answer.
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
