@@ -20,6 +20,8 @@ constexpr Duration kMinimumProbeInterval = 1s;
 constexpr int kDelaysPerProbeInterval = 128;
 // For LinkRole::kPrecopyDestination. Saturated processors spread the delays widely, so it limits their median.
 constexpr Duration kDestinationQueueDelay = 30ms;
+// From the minimum, its window would need hundreds of round trips to fill the link.
+constexpr size_t kInitialDestinationBytes = 2 << 20;
 // Background work is entitled to a fifth of the link's bytes, however long other payloads make the queue.
 constexpr double kReservedBytesPerForegroundByte = 0.25;
 constexpr Duration kReservationInterval = 500ms;
@@ -31,7 +33,9 @@ size_t BackgroundWindow::get_segment_bytes() const {
 }
 
 void BackgroundWindow::set_role(LinkRole role) {
-  role_ = role;
+  if (std::exchange(role_, role) != role && role == LinkRole::kPrecopyDestination) {
+    window_bytes_ = std::max(window_bytes_, kInitialDestinationBytes);
+  }
   window_bytes_ = std::max(window_bytes_, get_minimum_bytes());
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulator/simulator.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -91,6 +92,7 @@ TEST_F(LinkSchedulerTest, JitterOfThePeersIsNotTakenForAQueue) {
 }
 
 TEST_F(LinkSchedulerTest, NoiseOfSeveralHopsIsNotTakenForAQueue) {
+  const ExpectedEvents events{"flow.background_noise_probed"};
   noisy_hop_count_ = 4;
   for (int index = 0; index < 12; ++index) add_peer(1ms);
   const Measurement measurement = measure_link();
