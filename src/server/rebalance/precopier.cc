@@ -18,6 +18,8 @@ constexpr Duration kScanPause = 10ms;
 // Spreads the first reads and TLS handshakes of a server's shards.
 constexpr Duration kStartDelayPerShard = 350ms;
 constexpr Duration kProgressInterval = 5s;
+// The pause between two scans is this part of the precopy's duration, and at least half of ShardOptions::move_delay.
+constexpr int kRescanDelayDivisor = 8;
 // A file with more names most likely keeps an entry on this shard.
 constexpr size_t kMaximumNameCount = 8;
 constexpr Duration kRequestTimeout = 60s;
@@ -50,33 +52,54 @@ Task<> Precopier::follow_map() {
     failures_.clear();
     const uint64_t version = get_version();
     TaskScope scan;
-    if (version != 0) scan.spawn(run_scan(maps.get_map()));
+    if (version != 0) scan.spawn(run_scans(maps.get_map()));
     while (get_version() == version) co_await maps.wait_for_change();
   }
 }
 
-Task<> Precopier::run_scan(ClusterMapHandle map) {
+Task<> Precopier::run_scans(ClusterMapHandle map) {
   meter_.restart_measurement();
   if (progress_.version() != map->precopy_version()) {
     progress_.set_version(map->precopy_version());
     progress_.set_start_index(shard_.leadership.get_next_index());
     progress_.set_cursor(std::string(kFilePrefix));
   }
-  std::string cursor = progress_.cursor();
-  if (cursor.empty()) co_return;
-  co_await sleep_for(shard_.runtime, shard_.runtime.generate_delay(kStartDelayPerShard * limits_.shard_count));
+  const Instant start_time = shard_.runtime.get_time();
+  IndexRange range{0, progress_.start_index()};
+  if (!progress_.cursor().empty()) {
+    co_await sleep_for(shard_.runtime, shard_.runtime.generate_delay(kStartDelayPerShard * limits_.shard_count));
+    co_await run_scan(*map, progress_.cursor(), range);
+    save_progress("");
+  }
+  // The copies of short-lived files occupy their destinations until the rebalance ends.
+  const double lost_fraction = compute_lost_fraction(*map->tables().rbegin(), map->planned_table(), shard_.id);
+  if (lost_fraction <= 0) co_return;
+  for (double byte_count = 0;;) {
+    const Duration elapsed = shard_.runtime.get_time() - start_time;
+    co_await sleep_for(shard_.runtime,
+                       std::max({elapsed / kRescanDelayDivisor, shard_.options.move_delay / 2, kScanPause}));
+    if (byte_count >= lost_fraction * static_cast<double>(shard_.read_state().data_bytes())) continue;
+    count_event<"precopy.scan_repeated">();
+    range = {range.end, shard_.leadership.get_next_index()};
+    byte_count += static_cast<double>(co_await run_scan(*map, std::string(kFilePrefix), range));
+  }
+}
+
+Task<uint64_t> Precopier::run_scan(const proto::ClusterMap& map, std::string cursor, IndexRange range) {
   TaskScope transfers;
+  uint64_t sent_bytes = 0;
   FileId file_id;
   std::optional<ShardId> destination;
   Instant save_time = shard_.runtime.get_time();
   while (std::optional<PendingBlock> block = co_await find_next_block(cursor)) {
-    if (shard_.runtime.get_time() >= save_time + kProgressInterval) {
+    // Only the first scan has a durable cursor.
+    if (!progress_.cursor().empty() && shard_.runtime.get_time() >= save_time + kProgressInterval) {
       save_time = shard_.runtime.get_time();
       save_progress(active_keys_.empty() ? block->key : *active_keys_.begin());
     }
     if (parse_file_id(block->key) != file_id) {
       file_id = parse_file_id(block->key);
-      destination = co_await predict_destination(*map, file_id);
+      destination = co_await predict_destination(map, file_id, range);
     }
     if (!destination || is_abandoned(*destination)) {
       cursor = make_prefix_end(make_file_prefix(file_id));
@@ -84,13 +107,14 @@ Task<> Precopier::run_scan(ClusterMapHandle map) {
     }
     cursor = make_next_key(block->key);
     const uint64_t byte_count = count_blob_bytes(block->blobs);
+    sent_bytes += byte_count;
     co_await limits_.bandwidth.charge_bytes(byte_count, Duration::max());
     ScopeGuard transfer = co_await limits_.admit_outgoing_blobs(std::max(byte_count, kMinimumTransferBytes));
     transfers.spawn(send_block(*destination, std::move(*block), std::move(transfer)));
   }
   const ScopeGuard wait = limits_.waits.register_wait(proto::BOTTLENECK_TRANSFERS);
   co_await transfers.wait_until_empty();
-  save_progress("");
+  co_return sent_bytes;
 }
 
 Task<std::optional<Precopier::PendingBlock>> Precopier::find_next_block(std::string cursor) {
@@ -129,15 +153,18 @@ Task<std::optional<ShardId>> Precopier::predict_holder(const proto::LayoutTable&
 }
 
 // Follows Move::select_destination().
-Task<std::optional<ShardId>> Precopier::predict_destination(const proto::ClusterMap& map, FileId file_id) {
+Task<std::optional<ShardId>> Precopier::predict_destination(const proto::ClusterMap& map, FileId file_id,
+                                                            IndexRange range) {
   Batch rows(shard_.store);
   const std::optional<Inode> inode = Inode::find(rows, file_id);
   if (!inode || inode->row.attributes().link_count() > kMaximumNameCount) co_return std::nullopt;
+  const auto has_appeared_since = [&](LogIndex index) {
+    return inode->row.arrival_index() >= index ||
+           (get_birth_shard(file_id) == shard_.id && file_id >= make_local_file_id(shard_, index));
+  };
   // With the files that have appeared since its start, a scan might never end.
-  const bool is_new =
-      inode->row.arrival_index() >= progress_.start_index() ||
-      (get_birth_shard(file_id) == shard_.id && file_id >= make_local_file_id(shard_, progress_.start_index()));
-  if (is_new || rows.get_or_default<proto::Placement>(make_placement_key(file_id)).misplaced_queue() != 0) {
+  if (!has_appeared_since(range.begin) || has_appeared_since(range.end) ||
+      rows.get_or_default<proto::Placement>(make_placement_key(file_id)).misplaced_queue() != 0) {
     co_return std::nullopt;
   }
   std::vector<NameInDirectory> names;
