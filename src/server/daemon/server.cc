@@ -13,6 +13,7 @@
 #include "common/event_counter.h"
 #include "daemon/inspection_service.h"
 #include "daemon/latency_monitor.h"
+#include "daemon/precopy_balancer.h"
 #include "daemon/replica_supervisor.h"
 #include "daemon/shard_dispatcher.h"
 #include "identity/history_service.h"
@@ -170,6 +171,7 @@ class Server::Implementation {
         HistoryService::Handlers{[this] { supervisor_.reset(); }, start_supervisor, handlers.on_fatal_error});
     HLFS_CO_TRY(co_await history_->start());
     tasks_.spawn(update_link_role(id));
+    tasks_.spawn(balance_precopy(runtime_, maps_, *host_, id, options_.cluster));
     tasks_.spawn(pass_creation_id_to_disks());
     if (options_.advertised_address.empty()) tasks_.spawn(verify_own_address(id));
     spdlog::info("server {} is listening on {}", id, options_.listen_address);

@@ -86,6 +86,7 @@ proto::AppendReply& RaftNode::add_append_reply() {
   reply.set_declines_leadership(declines_leadership_);
   reply.set_is_stopping(is_stopping_);
   reply.set_is_slow(is_slow_);
+  reply.set_avoids_leadership(avoids_leadership_);
   reply.set_may_lack_blobs(may_lack_blobs_);
   return reply;
 }

@@ -200,6 +200,7 @@ void RaftNode::handle_append_reply(ServerId sender, const proto::AppendReply& re
   progress.declines_leadership = reply.declines_leadership();
   progress.is_stopping = reply.is_stopping();
   progress.is_slow = reply.is_slow();
+  progress.avoids_leadership = reply.is_slow() || reply.avoids_leadership();
   progress.may_lack_blobs = reply.may_lack_blobs();
   progress.unresponsive_duration = 0s;
   if (reply.has_rejection_hint()) {

@@ -202,15 +202,19 @@ void RaftNode::promote_elector(const CandidateRole& candidate) {
 
 // Returns a member of the placement that should lead instead of this replica.
 std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
-  if (placement_.members.front() == self_ && !is_slow_) return std::nullopt;
+  const bool avoids_leadership = is_slow_ || avoids_leadership_;
+  if (placement_.members.front() == self_ && !avoids_leadership) return std::nullopt;
   const std::optional<ServerId> successor = find_best_successor(now);
   if (!successor || !contains_id(placement_.members, *successor)) return std::nullopt;
   if (!contains_id(placement_.members, self_)) return successor;
   const FollowerProgress& progress = get_progress(*successor);
   // A metadata member reads every blob from another server.
   const bool has_more_blobs = is_metadata_member(self_) && !is_metadata_member(*successor);
+  // A slow leader delays clients, and so transfers also to a follower that only avoids the leadership.
+  const bool is_suitable =
+      !progress.is_full && !(is_slow_ || has_more_blobs ? progress.is_slow : progress.avoids_leadership);
   const bool is_better =
-      !progress.is_slow && !progress.is_full && (is_slow_ || has_more_blobs || successor == placement_.members.front());
+      is_suitable && (avoids_leadership || has_more_blobs || successor == placement_.members.front());
   return is_better ? successor : std::nullopt;
 }
 
@@ -218,7 +222,8 @@ std::optional<ServerId> RaftNode::find_best_successor(Instant now) const {
   const auto get_rank = [this](ServerId follower) {
     const auto position = std::ranges::find(placement_.members, follower);
     const FollowerProgress& progress = get_progress(follower);
-    return std::tuple(position == placement_.members.end(), progress.is_full, progress.is_slow, position);
+    return std::tuple(position == placement_.members.end(), progress.is_full, progress.is_slow,
+                      progress.avoids_leadership, position);
   };
   std::optional<ServerId> best;
   for (const auto& [follower, progress] : get_leader_role().followers) {

@@ -81,6 +81,8 @@ class RaftNode {
   // While this is set, a leader transfers its leadership to a voter that is not slow, and a transfer selects this
   // replica only if the leader cannot continue and has no other successor.
   void set_slow(bool is_slow) { is_slow_ = is_slow; }
+  // Has the effect of set_slow() on the leadership, and none on uploads or reads.
+  void set_avoids_leadership(bool avoids_leadership) { avoids_leadership_ = avoids_leadership; }
   // Other members keep their copies for a replica that may lack blobs. See raft_blob_holders.cc.
   void set_may_lack_blobs(bool may_lack_blobs) { may_lack_blobs_ = may_lack_blobs; }
   // Whether the group can lose this replica without an election timeout, or has no other voter.
@@ -319,6 +321,7 @@ class RaftNode {
   bool is_full_ = false;
   bool declines_leadership_ = false;
   bool is_slow_ = false;
+  bool avoids_leadership_ = false;
   bool may_lack_blobs_ = false;
   Instant last_tick_time_;
   Instant last_input_time_;

@@ -57,6 +57,7 @@ struct FollowerProgress {
   bool declines_leadership = false;
   bool is_stopping = false;
   bool is_slow = false;
+  bool avoids_leadership = false;  // Also if is_slow.
   bool may_lack_blobs = false;
   Duration unresponsive_duration{};  // Counted in ticks, so that a stall of the leader adds nothing.
 };

@@ -44,6 +44,7 @@ class Replica {
     if (required_bytes_ > 0 && context_.disks.get_blob_space().available_bytes >= required_bytes_) required_bytes_ = 0;
     node_.set_slow(is_slow || required_bytes_ > 0);
   }
+  void set_avoids_leadership(bool avoids_leadership) { node_.set_avoids_leadership(avoids_leadership); }
   void request_log_write() { node_.request_commit_write(); }
   void request_blob_repair(const proto::BlobReference& blob) { scrubber_.request_repair(blob); }
 

@@ -81,6 +81,7 @@ class LocalReplicaHost final : public ReplicaHost {
   void force_promotion(ShardId shard, const proto::LogPosition& last_written) override;
   Task<> prepare_stop() override;
   void set_slow(bool is_slow) override { is_slow_ = is_slow; }
+  void set_avoids_leadership(bool avoids_leadership) override { avoids_leadership_ = avoids_leadership; }
   SyncStatistics get_sync_statistics() const override { return log_->get_file().get_sync_statistics(); }
   uint64_t get_initial_log_sequence() const override { return log_->get_initial_sequence(); }
   uint64_t get_durable_log_sequence() const override { return log_->get_file().get_durable_sequence(); }
@@ -161,6 +162,7 @@ class LocalReplicaHost final : public ReplicaHost {
   bool is_stopped_ = false;
   bool is_suspended_ = false;
   bool is_slow_ = false;
+  bool avoids_leadership_ = false;
   bool may_have_quarantined_log_ = true;
   DiskWatchdog watchdog_{context_.disks.get_primary()};
   Instant idle_check_time_ = context_.runtime.get_time();
@@ -604,6 +606,7 @@ void LocalReplicaHost::tick() {
   for (auto& [shard, slot] : slots_) {
     if (!slot.replica) continue;
     slot.replica->set_slow(is_slow_);
+    slot.replica->set_avoids_leadership(avoids_leadership_);
     slot.replica->tick(disk);
     if (!std::exchange(slot.had_damaged_rows, slot.replica->has_damaged_rows()) && slot.had_damaged_rows) {
       count_event<"replication.corrupt_rows_detected">();

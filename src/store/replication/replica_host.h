@@ -108,6 +108,8 @@ class ReplicaHost {
   virtual Task<> prepare_stop() = 0;
   // While this is set, the server leads only the groups that have no other suitable leader.
   virtual void set_slow(bool is_slow) = 0;
+  // The same, but its leaders still send it every upload and their reads.
+  virtual void set_avoids_leadership(bool avoids_leadership) = 0;
   virtual SyncStatistics get_sync_statistics() const = 0;
   // Of the write-ahead log. The initial one, of open(), is at least every earlier durable one of the same disk.
   virtual uint64_t get_initial_log_sequence() const = 0;

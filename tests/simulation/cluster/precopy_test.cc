@@ -243,6 +243,55 @@ TEST_F(PrecopyTest, FullDestinationDeletesCopiesThatMovesAreAboutToClaim) {
   check_final_state();
 }
 
+TEST_F(PrecopyTest, FilesThatAppearDuringTheTailArePrecopied) {
+  const ExpectedEvents events{"precopy.scan_repeated"};
+  // Only the first shard that selects a block does not finish.
+  std::optional<ShardId> held_shard;
+  const auto hold_shard = [&](ProtocolStep step) -> Task<> {
+    if (step.name != "precopy.selected") co_return;
+    if (!held_shard) held_shard = step.shard;
+    while (is_holding_ && step.shard == held_shard) co_await released_.wait();
+  };
+  cluster_.set_step_hook(hold_shard);
+  ASSERT_OK(cluster_.run_task(cluster_.add_servers(kNewServerCount)));
+  cluster_.get_simulator().run_for(10s);
+  const uint64_t old_bytes = get_status().precopied_bytes;
+  const uint64_t claimed_count = count_events("precopy.blob_claimed");
+  for (int index = 0; index < 60; ++index) create_file(fmt::format("/0/new{}", index));
+  cluster_.get_simulator().run_for(10s);
+  const RebalanceStatus status = get_status();
+  EXPECT_GE(status.precopied_bytes, old_bytes + 8 * kFileBytes);
+  EXPECT_EQ(status.epoch, 1);
+  EXPECT_EQ(status.moved_file_count, 0);
+  release_blocks();
+  check_final_state();
+  EXPECT_GT(count_events("precopy.blob_claimed") - claimed_count, status.precopied_bytes / kFileBytes);
+  cluster_.set_step_hook({});
+}
+
+TEST_F(PrecopyTest, RequestsThatWaitForTransfersRarelyProbeTheFollowers) {
+  const auto count_refusals = [this] {
+    uint64_t count = 0;
+    for (size_t index = 0; index < cluster_.get_server_count(); ++index) {
+      const proto::ServerMetrics metrics = cluster_.get_server(index).find_server()->get_metrics();
+      count += std::ranges::find(metrics.refusals(), "NotLeader", &proto::NamedCount::name)->count();
+    }
+    return count;
+  };
+  start_partial_precopy();
+  holds_claims_ = true;
+  release_blocks();
+  wait_for_status([this](const RebalanceStatus& /*status*/) { return held_claim_count_ > 0; });
+  cluster_.get_simulator().run_for(2s);
+  const uint64_t initial_count = count_refusals();
+  cluster_.get_simulator().run_for(9s);
+  // Each source probes the four other voters of each destination three times.
+  EXPECT_LE(count_refusals() - initial_count, kOldServerCount * kNewServerCount * 4 * 3);
+  holds_claims_ = false;
+  released_.notify_all();
+  check_final_state();
+}
+
 // As in a large cluster, the map's leader polls each idle server only every 9 s.
 class RarePollPrecopyTest : public PrecopyTest {
  protected:
@@ -261,6 +310,50 @@ TEST_F(RarePollPrecopyTest, TableIsPublishedSoonAfterTheLastBlock) {
   release_blocks();
   wait_for_status([](const RebalanceStatus& status) { return status.epoch == 2; }, 3s);
   check_final_state();
+}
+
+TEST(SkewedPrecopyTest, LaggingServerLeadsNoShardUntilTheFilesHaveMoved) {
+  constexpr size_t kServerCount = 6;  // Before the growth, which doubles it.
+  constexpr size_t kLaggingIndex = kServerCount + 1;
+  constexpr uint32_t kShardCount = 2;
+  SimulatedClusterOptions options{
+      .server_count = kServerCount, .shards_per_server = kShardCount, .server = {.cluster_id = 1}};
+  options.server.cluster.minimum_precopy_bytes = 8 << 20;
+  SimulatedCluster cluster(options);
+  PathClient client(cluster.add_client().get_client());
+  const Buffer content(std::string(256 << 10, 'x'));
+  for (int index = 0; index < 600; ++index) {
+    ASSERT_OK(cluster.run_task(client.create_file(fmt::format("/{}", index), content)));
+  }
+  std::optional<Status> join_status;
+  TaskScope join;
+  join.spawn(store_result(cluster.add_servers(kServerCount), join_status));
+  for (size_t index = kServerCount; index < cluster.get_server_count(); ++index) {
+    cluster.get_network().limit_total_bandwidth(cluster.get_server(index).get_process(),
+                                                index == kLaggingIndex ? 4'000'000 : 16'000'000);
+  }
+  cluster.run_task(join.wait_until_empty());
+  ASSERT_OK(*join_status);
+  const auto count_led_shards = [&] {
+    const proto::ServerStatus status = cluster.get_server(kLaggingIndex).find_server()->get_status(false);
+    return std::ranges::count_if(status.replicas(), &proto::ReplicaStatus::is_serving);
+  };
+  const auto is_precopying = [&] { return cluster.fetch_map().value()->has_planned_table(); };
+
+  const ExpectedEvents events{"precopy.lagging_server_detected"};
+  EXPECT_EQ(count_led_shards(), kShardCount);
+  while (count_led_shards() > 0 && is_precopying()) cluster.get_simulator().run_for(100ms);
+  ASSERT_TRUE(is_precopying());
+  while (is_precopying()) {
+    ASSERT_EQ(count_led_shards(), 0);
+    cluster.get_simulator().run_for(100ms);
+  }
+  ASSERT_OK(cluster.check_convergence());
+  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return count_led_shards() == kShardCount; }, 30s));
+  for (int index = 0; index < 600; ++index) {
+    ASSERT_OK_AND_ASSIGN(const Buffer stored, cluster.run_task(client.read_file(fmt::format("/{}", index))));
+    EXPECT_TRUE(stored.get_view() == content.get_view()) << "index=" << index;
+  }
 }
 
 // Only the shards of the few files that move have work, as at the end of any precopy.
