@@ -4,11 +4,6 @@
 #include "common/event_counter.h"
 
 namespace hlfs {
-namespace {
-
-constexpr Duration kLockTimeout = 2s;
-
-}  // namespace
 
 LockGuard& LockGuard::operator=(LockGuard&& other) noexcept {
   std::swap(table_, other.table_);
@@ -21,9 +16,10 @@ LockGuard::~LockGuard() {
   for (const Lock& lock : locks_) {
     const auto subject = table_->subjects_.find({lock.domain, lock.file_id});
     if (subject == table_->subjects_.end()) continue;
-    std::erase_if(subject->second.holders,
-                  [this](const LockTable::Holder& holder) { return holder.ticket == ticket_; });
-    subject->second.released.notify_all();
+    std::erase_if(subject->second.holders, [this](const LockTable::Holder& holder) {
+      if (holder.ticket == ticket_ && holder.released) holder.released->notify_all();
+      return holder.ticket == ticket_;
+    });
     if (subject->second.holders.empty()) table_->subjects_.erase(subject);
   }
 }
@@ -53,30 +49,32 @@ Task<Result<LockGuard>> LockTable::acquire(LockSet locks, LockOwner owner) {
   LockGuard guard = restore(std::move(locks), owner);
   const Access access{.owner = owner, .ticket = guard.ticket_};
   for (const Lock& lock : guard.locks_) {
-    if (find_blocker(lock, access) != nullptr) HLFS_CO_TRY(co_await wait_for_blockers(lock, access));
+    if (has_blocker(lock, access)) HLFS_CO_TRY(co_await wait_for_blockers(lock, access));
   }
   co_return guard;
 }
 
-const LockTable::Holder* LockTable::find_blocker(const Lock& lock, const Access& access) {
+LockTable::Blockers LockTable::find_blockers(const Lock& lock, const Access& access) {
   const auto subject = subjects_.find({lock.domain, lock.file_id});
-  if (subject == subjects_.end()) return nullptr;
-  const Holder* blocker = nullptr;
-  for (const Holder& holder : subject->second.holders) {
+  if (subject == subjects_.end()) return {};
+  Blockers blockers;
+  for (Holder& holder : subject->second.holders) {
     if (holder.ticket >= access.ticket || holder.owner == access.owner || (access.is_read && !holder.blocks_reads) ||
         holder.last_hash < lock.first_hash || lock.last_hash < holder.first_hash ||
         (holder.is_shared && lock.is_shared)) {
       continue;
     }
-    if (blocker == nullptr || holder.owner < blocker->owner) blocker = &holder;
+    if (blockers.oldest_owner == nullptr || holder.owner < blockers.oldest_owner->owner)
+      blockers.oldest_owner = &holder;
+    blockers.latest_ticket = &holder;
   }
-  return blocker;
+  return blockers;
 }
 
 Task<Status> LockTable::wait_for_blockers(Lock lock, Access access) {
   std::optional<Instant> deadline;
   while (true) {
-    const Holder* blocker = find_blocker(lock, access);
+    const auto [blocker, latest_blocker] = find_blockers(lock, access);
     if (blocker == nullptr) co_return Status{};
     if (access.owner.priority > kOldestPriority && blocker->owner < access.owner) {
       count_event<"lock.younger_owner_refused">();
@@ -90,7 +88,9 @@ Task<Status> LockTable::wait_for_blockers(Lock lock, Access access) {
       co_return make_error(ErrorCode::kConflict, "a transaction of shard {} holds a lock on file_id={}",
                            blocker->owner.coordinator, lock.file_id);
     }
-    co_await wait_with_timeout(runtime_, subjects_[{lock.domain, lock.file_id}].released, *deadline - now);
+    // Every blocker must end, and the latest one usually ends last. No other release wakes this waiter.
+    if (!latest_blocker->released) latest_blocker->released = std::make_unique<Notifier>();
+    co_await wait_with_timeout(runtime_, *latest_blocker->released, *deadline - now);
   }
 }
 

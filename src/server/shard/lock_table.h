@@ -7,6 +7,7 @@
 #include <compare>
 #include <cstdint>
 #include <limits>
+#include <memory>
 #include <vector>
 
 #include "common/ids.h"
@@ -45,6 +46,8 @@ struct LockOwner {
 // Older than every transaction, so it always waits. For a caller that holds no lock while it does.
 inline constexpr Timestamp kOldestPriority = 1;
 
+inline constexpr Duration kLockTimeout = 2s;
+
 class LockTable;
 
 // Releases its locks when it is destroyed.
@@ -77,8 +80,8 @@ class LockTable {
   // Takes `locks` without a check for conflicts.
   LockGuard restore(LockSet locks, LockOwner owner);
 
-  bool is_readable(const Lock& lock) { return find_blocker(lock, {.is_read = true}) == nullptr; }
-  bool is_writable(const Lock& lock) { return find_blocker(lock, {}) == nullptr; }
+  bool is_readable(const Lock& lock) { return !has_blocker(lock, {.is_read = true}); }
+  bool is_writable(const Lock& lock) { return !has_blocker(lock, {}); }
   Task<Status> wait_until_readable(Lock lock) { return wait_for_blockers(lock, {.is_read = true}); }
   // Ignores the locks that are requested after this call, which may overlap without end.
   Task<Status> wait_for_current_writers(Lock lock) {
@@ -99,10 +102,14 @@ class LockTable {
     uint64_t last_hash;
     bool is_shared;
     bool blocks_reads = false;
+    std::unique_ptr<Notifier> released;  // Null until somebody waits.
   };
   struct Subject {
-    std::vector<Holder> holders;
-    Notifier released;
+    std::vector<Holder> holders;  // In the order of their tickets.
+  };
+  struct Blockers {
+    const Holder* oldest_owner = nullptr;
+    Holder* latest_ticket = nullptr;
   };
   struct Access {
     bool is_read = false;
@@ -111,8 +118,11 @@ class LockTable {
   };
   using SubjectKey = std::pair<LockDomain, FileId>;
 
-  // Returns the oldest holder that conflicts with `access`.
-  const Holder* find_blocker(const Lock& lock, const Access& access);
+  // Selects among the holders that conflict with `access`. Both members are null if there is none.
+  Blockers find_blockers(const Lock& lock, const Access& access);
+  bool has_blocker(const Lock& lock, const Access& access) {
+    return find_blockers(lock, access).latest_ticket != nullptr;
+  }
   Task<Status> wait_for_blockers(Lock lock, Access access);
 
   Runtime& runtime_;

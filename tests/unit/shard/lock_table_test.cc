@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/event_counter.h"
 #include "simulator/simulator.h"
 #include "support/assertions.h"
 
@@ -123,6 +124,23 @@ TEST_F(LockTableTest, ReadWaitsOnlyAfterBlockReads) {
   guard = {};
   simulator_.run_for(1ms);
   EXPECT_OK(read.value_or(make_error(ErrorCode::kTimeout)));
+}
+
+TEST_F(LockTableTest, ReleaseWakesOnlyTheWaitersOfThatHolder) {
+  std::deque<LockGuard> guards;
+  std::deque<std::optional<Status>> reads;
+  const uint64_t initial_count = get_event_counts().at("lock.waited");
+  for (int index = 0; index < 100; ++index) {
+    guards.emplace_back(table_.restore({kFirstLock}, kOldOwner)).block_reads();
+    tasks_.spawn(store_result(table_.wait_for_current_writers(kFirstLock), reads.emplace_back()));
+  }
+  for (const std::optional<Status>& read : reads) {
+    EXPECT_FALSE(read);
+    guards.pop_front();
+    simulator_.run_for(1ms);
+    EXPECT_OK(read.value_or(make_error(ErrorCode::kTimeout)));
+  }
+  EXPECT_EQ(get_event_counts().at("lock.waited") - initial_count, reads.size());
 }
 
 TEST_F(LockTableTest, WriterWithoutPriorityWaitsForAnyOwner) {
