@@ -1,15 +1,13 @@
-# One slow client delays every user of a shared reference
+# One slow client delayed every user of a shared reference
 
-Status: open
+Status: fixed, except for `stat`
 
-**Found by** a tester model.
-
-**Symptom.** One mount's messages take 200 ms, and it links a shared reference. The p99 of the other mounts' calls on that file rises from 18 to 180 ms. On 120
-servers, one client with 500 ms raised the p99 of `link` from about 100 ms to 573.
-
-**Cause.** `confirm_sender` reserves the subject `kFile` for a round trip to the client, and every other request for that file waits. A slow participant has the
-same effect through the provisional record.
-
-**Proposed fix.** Let links and unlinks of different names proceed beside such a reservation. Omitting the subject removes the delay, but is unsafe.
-
-**Test.** `test_mount_shared_files.py::test_slow_mount_delays_no_link_of_a_shared_reference`. It pauses one mount for 0.5 s.
+- **Found by** a tester model.
+- **Symptom.** One mount's messages take 200 ms, and it links a shared reference. The p99 of the other mounts' calls on that file rose from 18 to 180 ms. On 120
+  servers, one client with 500 ms raised the p99 of `link` from about 100 ms to 573.
+- **Cause.** `confirm_sender` reserved the whole file for a round trip to the client, and every other request for that file waited. A slow participant had the
+  same effect through the provisional record.
+- **Fix.** A name change reserves only its names, the link count and `ctime`. Only a request that shows those values waits for it ([design](../shared-references.md)).
+- **What remains.** A `stat` of that file still waits for the slow client. [No protocol avoids that](../shared-references.md#why-a-stat-waits) unless it starves that client, or lets a killed client's change follow the `stat`.
+- **Test.** `SharedReferenceTest`; `RoundTripTest.OnlyAStatWaitsForTheLinkOfASlowClient`; `HiddenLinkCount/DelayedChangeTest`; `test_link_count_model.py`;
+  `test_mount_shared_files.py::test_slow_mount_delays_no_link_of_a_shared_reference`. The last one required two links within 0.5 s of a pause. It now requires that no request has waited on a server, which does not depend on the machine's speed.

@@ -272,8 +272,9 @@ Task<Result<std::vector<DirectoryEntry>>> Client::list_directory(FileId director
   }
 }
 
-Task<Result<Attributes>> Client::get_attributes(FileId file_id) {
+Task<Result<Attributes>> Client::get_attributes(FileId file_id, std::optional<bool> shows_link_count) {
   proto::ReadOptions options;
+  options.set_hides_link_count(!shows_link_count.value_or(get_options().shows_read_link_counts));
   options.set_requests_holders(true);
   return state_->names.get_attributes(file_id, std::move(options));
 }

@@ -91,8 +91,8 @@ class Client {
   // Both fail with kUnexpectedFile if `name` refers to a file other than `expected_id`.
   Task<Status> unlink(EntryName name, std::optional<FileId> expected_id = {}, LeaseUse* lease_use = nullptr);
   Task<Status> remove_directory(EntryName name, std::optional<FileId> expected_id = {}, LeaseUse* lease_use = nullptr);
-  // Either of them. Returns the attributes that the file has afterwards. With `expiry_limit`, it has no effect after
-  // that time, and may fail with kRequestExpired.
+  // Either of them. Returns the attributes that the file has afterwards, as without shows_changed_link_counts. With
+  // `expiry_limit`, it has no effect after that time, and may fail with kRequestExpired.
   Task<Result<Attributes>> remove_entry(EntryName name, bool is_directory, std::optional<FileId> expected_id,
                                         LeaseUse* lease_use, std::optional<Instant> expiry_limit = {});
   // Returns the attributes of the renamed file. Fails with kUnexpectedFile if one of `preconditions` does not hold.
@@ -106,8 +106,8 @@ class Client {
   // ---- Files ----
 
   // Asks the file's home. For a directory it also asks every holder, so the times are exact, unlike those that other
-  // methods return.
-  Task<Result<Attributes>> get_attributes(FileId file_id);
+  // methods return. `shows_link_count` overrides ClientOptions::shows_read_link_counts.
+  Task<Result<Attributes>> get_attributes(FileId file_id, std::optional<bool> shows_link_count = {});
   // Like get_attributes, but takes the directory's lease, and its times may be outdated.
   Task<Result<Attributes>> get_directory_attributes(FileId directory_id, LeaseUse* lease_use = nullptr);
   // Also takes the directory's lease. Fails with kFileDeleted if it has no name, like the root.

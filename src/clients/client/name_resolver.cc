@@ -22,6 +22,7 @@ proto::ReadOptions NameResolver::make_read_options(const LookupOptions& options)
   read_options.set_requests_lease(leases_.requests_lease());
   leases_.add_renewal_shard(read_options);
   read_options.set_requests_holders(options.needs_directory_times);
+  read_options.set_hides_link_count(!options.shows_link_count.value_or(session_.get_options().shows_read_link_counts));
   if (options.expects_read) read_options.set_content_limit(kControlPayloadBytes);
   return read_options;
 }
@@ -161,6 +162,7 @@ Task<ShardResult> NameResolver::lookup_entry(const EntryName& name, LeaseUse* le
   ShardCall call = session_.make_call();
   proto::NameReference& reference = *call.request.mutable_lookup()->mutable_name();
   reference = session_.make_reference(name);
+  call.request.mutable_lookup()->mutable_options()->set_hides_link_count(true);
   co_return co_await session_.call_holder(reference, call, lease_use);
 }
 
@@ -171,6 +173,7 @@ Task<ShardResult> NameResolver::call_named_file(const EntryName& source, proto::
   ShardCall call = session_.make_call(Delivery::kExactlyOnce);
   call.expiry_limit = expiry_limit;
   call.request = std::move(request);
+  call.request.set_hides_link_count(!session_.get_options().shows_changed_link_counts);
   RestartLimit restarts(session_);
   std::optional<FileId> cached_id = expected_id;
   if (const FileId* found = file_ids_.find(source); found != nullptr && !expected_id) cached_id = *found;

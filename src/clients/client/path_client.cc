@@ -232,7 +232,8 @@ Task<Result<Buffer>> PathClient::read_file(std::string path) {
 
 Task<Result<BufferList>> PathClient::read_file_buffers(std::string path) {
   HLFS_CO_TRY_ASSIGN(const Attributes attributes,
-                     co_await resolve_attributes(client_, path, FinalSymlink::kFollow, {.expects_read = true}));
+                     co_await resolve_attributes(client_, path, FinalSymlink::kFollow,
+                                                 {.expects_read = true, .shows_link_count = false}));
   HLFS_CO_TRY_ASSIGN(const std::unique_ptr<OpenFile> file, co_await client_.recall_and_open_file(attributes));
   if (file->get_cached_attributes().size() == 0) co_return BufferList();
   co_return co_await file->read_buffers(0, std::numeric_limits<int64_t>::max());
@@ -245,7 +246,7 @@ Task<Result<std::unique_ptr<OpenFile>>> PathClient::open_file(std::string path, 
   } else if (options.may_create) {
     HLFS_CO_TRY_ASSIGN(file, co_await create_or_find_file(*this, path, options.mode, {}));
   } else {
-    const LookupOptions lookup_options{.expects_read = !options.truncates};
+    const LookupOptions lookup_options{.expects_read = !options.truncates, .shows_link_count = false};
     HLFS_CO_TRY_ASSIGN(file.attributes,
                        co_await resolve_attributes(client_, path, FinalSymlink::kFollow, lookup_options));
   }

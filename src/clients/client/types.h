@@ -92,7 +92,8 @@ struct LookupOptions {
   bool expects_create = false;     // If the name is missing, the caller probably creates it next.
   bool expects_read = false;       // Brings the content of a small file into the content cache in the same round trip.
   bool expects_directory = false;  // Concurrent lookups of the name wait for the lease that the first one gets.
-  bool needs_directory_times = false;  // Otherwise a directory's times may be outdated.
+  bool needs_directory_times = false;    // Otherwise a directory's times may be outdated.
+  std::optional<bool> shows_link_count;  // Overrides ClientOptions::shows_read_link_counts.
 };
 
 // The files that the names of a rename must refer to when it takes effect.
@@ -122,6 +123,11 @@ struct ClientOptions {
   Duration handle_renewal_interval = 2s;
   // Without leases every path component costs a round trip, and no directory rename ever waits for this client.
   bool uses_leases = true;
+  // Whether a user may see the link count and change time that lookups and get_attributes, or links and renames,
+  // return. If not, the call waits for no slow client's link, unlink or rename of the file. The values are then still
+  // linearizable, but a change of a killed client can follow them.
+  bool shows_read_link_counts = true;
+  bool shows_changed_link_counts = true;
   size_t maximum_lease_count = 1 << 16;
   size_t entry_cache_size = 1 << 17;
   size_t write_buffer_bytes = 256 << 20;  // For all files together. Writers wait beyond it.

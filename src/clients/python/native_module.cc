@@ -105,6 +105,7 @@ py::object to_stat_result(const Attributes& attributes) {
 ClientConnection connect_to_cluster(py::handle config_path, double timeout_seconds, py::handle snapshot_name,
                                     bool is_reconnection) {
   ClientOptions options;
+  options.shows_changed_link_counts = false;  // `link` and `rename` return None.
   if (!snapshot_name.is_none()) options.snapshot_name = encode_path(snapshot_name);
   options.operation_timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_seconds));
   if (is_reconnection) options.connect_timeout = std::max(options.connect_timeout, options.operation_timeout);

@@ -257,6 +257,7 @@ class ShardService::Implementation {
     HLFS_CHECK(!request.rows.has_writes(), "operation {} left uncommitted writes",
                request.message.operation_case() + 0);
     request.reservation.reset();
+    request.observation = {};
     if (!status) {
       const Timestamp time = request.get_time();
       request.reply.Clear();
@@ -300,11 +301,18 @@ class ShardService::Implementation {
     }
     if (reads_snapshot(request.message)) return snapshots_.handle_request(request);
     const AccessSubjects subjects = list_accessed_subjects(request.message);
-    return begin_access(shard_, request, subjects) ? call_handler(request) : call_handler_later(request, subjects);
+    const bool is_reserved = !begin_access(shard_, request, subjects);
+    const std::optional<LinkCountOrder::Ticket> ticket =
+        enter_link_count_order(shard_, request, get_accessed_file_id(request.message));
+    if (!is_reserved && !ticket) return call_handler(request);
+    return call_handler_later(request, is_reserved ? subjects : AccessSubjects(), ticket);
   }
 
-  Task<Status> call_handler_later(Request& request, AccessSubjects subjects) {
-    HLFS_CO_TRY(co_await wait_for_reservations(shard_, std::move(subjects)));
+  Task<Status> call_handler_later(Request& request, AccessSubjects reserved_subjects,
+                                  std::optional<LinkCountOrder::Ticket> ticket) {
+    if (!reserved_subjects.empty()) HLFS_CO_TRY(co_await wait_for_reservations(shard_, std::move(reserved_subjects)));
+    if (ticket)
+      HLFS_CO_TRY(co_await wait_for_name_changes(shard_, request, get_accessed_file_id(request.message), *ticket));
     co_return co_await call_handler(request);
   }
 

@@ -17,12 +17,9 @@ EntryAddress get_address(const proto::NameReference& name) { return EntryAddress
 // The source of a link is shared, so that links of one file pipeline. Without a source, a link commits serially.
 LockSet make_name_locks(const proto::Action::ChangeNames& change) {
   LockSet locks;
-  const auto add_lock = [&](const proto::NameReference& name, bool is_shared) {
-    const NameHash hash = hash_name(FileId{name.directory_id()}, name.name());
-    locks.push_back({LockDomain::kNames, FileId{change.file_id()}, hash, hash, is_shared});
-  };
-  if (change.has_source()) add_lock(change.source(), !change.removes_source());
-  if (change.has_target()) add_lock(change.target(), false);
+  const FileId file_id{change.file_id()};
+  if (change.has_source()) locks.push_back(make_name_lock(file_id, change.source(), !change.removes_source()));
+  if (change.has_target()) locks.push_back(make_name_lock(file_id, change.target(), false));
   return locks;
 }
 

@@ -1,12 +1,17 @@
 // Inode rows, name sets, and the shard's counters and queues that derive from them.
 #pragma once
 
+#include "layout/name_hash.h"
 #include "shard/shard.h"
 
 namespace hlfs {
 
 inline Lock make_inode_lock(FileId file_id) { return {LockDomain::kInode, file_id}; }
 inline Lock make_names_lock(FileId file_id) { return {LockDomain::kNames, file_id}; }
+inline Lock make_name_lock(FileId file_id, const proto::NameReference& name, bool is_shared) {
+  const NameHash hash = hash_name(FileId{name.directory_id()}, name.name());
+  return {LockDomain::kNames, file_id, hash, hash, is_shared};
+}
 // Conflicts with each name change of the file that a recovery could commit without a confirmation of its client.
 inline Lock make_shared_names_lock(FileId file_id) {
   return {.domain = LockDomain::kNames, .file_id = file_id, .is_shared = true};

@@ -59,6 +59,30 @@ void reply_with_inode(NamespaceShard& shard, Request& request, Inode& inode, con
   request.reply.mutable_attributes()->Swap(&inode.get_attributes());
 }
 
+// For a Lookup of a file with pending name changes, which would otherwise need a GetAttributes for each of its waits.
+// The entry's own lock orders the lookup against the changes of its name.
+Task<Status> wait_for_named_file(NamespaceShard& shard, Request& request, FileId file_id) {
+  const AccessSubjects subjects{make_subject(SubjectKind::kFile, file_id)};
+  const bool is_reserved = !begin_access(shard, request, subjects);
+  const LinkCountOrder::Ticket ticket = enter_link_count_order(shard, request, file_id).value();
+  if (is_reserved) HLFS_CO_TRY(co_await wait_for_reservations(shard, subjects));
+  HLFS_CO_TRY(co_await wait_for_name_changes(shard, request, file_id, ticket));
+  if (hides_link_count(request.message)) co_return Status{};
+  co_return co_await shard.locks.wait_for_current_writers(make_shared_names_lock(file_id));
+}
+
+// For a GetAttributes. A recovery commits these changes without a confirmation of their clients.
+Task<Status> wait_for_provisional_changes(Shard& shard, Request& request) {
+  const proto::GetAttributes& message = request.message.get_attributes();
+  Lock lock = make_shared_names_lock(FileId{message.file_id()});
+  if (const std::optional<Inode> inode = Inode::find(request.rows, lock.file_id);
+      hides_link_count(request.message) && inode && !inode->is_directory()) {
+    if (!message.has_name()) co_return Status{};
+    lock = make_name_lock(lock.file_id, message.name(), /*is_shared=*/true);
+  }
+  co_return co_await shard.locks.wait_for_current_writers(lock);
+}
+
 }  // namespace
 
 uint32_t issue_directory_lease(NamespaceShard& shard, const Request& request, FileId directory_id) {
@@ -75,11 +99,20 @@ Task<Status> handle_lookup(NamespaceShard& shard, Request& request) {
   // A mover's lookup is no load: it would start new moves after `rebalance wait` has counted the remaining ones.
   if (request.call.get_role() < Role::kServer) shard.widening.count_request(address.directory_id, address.hash);
   auto entry = request.rows.get<proto::Entry>(address.key);
+  FileId awaited_id;
+  if (entry && entry->home() == shard.id && request.call.get_role() < Role::kServer &&
+      shard.link_count_order.has_changes(FileId{entry->file_id()})) {
+    awaited_id = FileId{entry->file_id()};
+    HLFS_CO_TRY(co_await wait_for_named_file(shard, request, awaited_id));
+    HLFS_CO_TRY(co_await wait_for_entry(shard, request.rows, address, access));
+    entry = request.rows.get<proto::Entry>(address.key);
+  }
   if (!entry) co_return make_error(ErrorCode::kNotFound);
   const FileId file_id{entry->file_id()};
   if (entry->home() == shard.id && shard.locks.is_readable(make_inode_lock(file_id)) &&
-      shard.locks.is_readable(make_shared_names_lock(file_id)) &&
-      begin_access(shard, request, {make_subject(SubjectKind::kFile, file_id)})) {
+      (file_id == awaited_id ||
+       (!shard.link_count_order.has_changes(file_id) && shard.locks.is_readable(make_shared_names_lock(file_id)) &&
+        begin_access(shard, request, {make_subject(SubjectKind::kFile, file_id)})))) {
     if (std::optional<Inode> inode = Inode::find(request.rows, file_id)) {
       reply_with_inode(shard, request, *inode, message.options());
     }
@@ -91,7 +124,8 @@ Task<Status> handle_lookup(NamespaceShard& shard, Request& request) {
 Task<Status> handle_get_attributes(NamespaceShard& shard, Request& request) {
   const proto::GetAttributes& message = request.message.get_attributes();
   const FileId file_id{message.file_id()};
-  HLFS_CO_TRY(co_await shard.locks.wait_for_current_writers(make_shared_names_lock(file_id)));
+  if (!shard.locks.is_readable(make_shared_names_lock(file_id)))
+    HLFS_CO_TRY(co_await wait_for_provisional_changes(shard, request));
   HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
   std::optional<Inode> inode = Inode::find(request.rows, file_id);
   if (inode && inode->is_directory() && message.options().requests_holders()) {

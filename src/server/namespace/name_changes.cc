@@ -49,15 +49,17 @@ Task<Result<Inode>> wait_for_named_inode(Coordinator& coordinator, Request& requ
                                          const proto::NameReference* source) {
   Shard& shard = coordinator.get_shard();
   // The reply has the link count, which a recovery could still change after the end of that client.
-  if (coordinator.get_decision_order().has_other_client(file_id, request.message.client_id()))
-    HLFS_CO_TRY(co_await shard.locks.wait_for_current_writers(make_shared_names_lock(file_id)));
+  if (coordinator.get_decision_order().has_other_client(file_id, request.message.client_id())) {
+    const std::optional<Inode> inode = Inode::find(request.rows, file_id);
+    if (!hides_link_count(request.message) || !inode || inode->is_directory())
+      HLFS_CO_TRY(co_await shard.locks.wait_for_current_writers(make_shared_names_lock(file_id)));
+  }
   // A move holds the lock only for its last step, after which prepares would be wasted.
   HLFS_CO_TRY(co_await shard.locks.wait_until_writable(make_inode_lock(file_id)));
   co_return locate_named_inode(shard, request.rows, file_id, source);
 }
 
 Task<Status> commit_operation(NamespaceShard& shard, Transaction& transaction, Request& request, FileId file_id) {
-  if (needs_confirmation(shard, request)) HLFS_CO_TRY(co_await confirm_sender(shard, request));
   // Lease revocations and prepares can outlast a killed sender.
   HLFS_CO_TRY(check_sender_waiting(shard, request));
   co_await transaction.commit_request(request, file_id);
@@ -66,7 +68,7 @@ Task<Status> commit_operation(NamespaceShard& shard, Transaction& transaction, R
 }
 
 // Changes the name set of a file together with its entries. A parallel commit locks the names first. A serial commit
-// locks them only for the instant of the decision, so it delays no move unless its target is refused.
+// locks them only for its confirmation and its decision, so its prepares delay no move unless its target is refused.
 class NameChange {
  public:
   // `source` and `target` may be null; see proto::Action::ChangeNames.
@@ -77,6 +79,7 @@ class NameChange {
         request_(request),
         file_id_(inode.get_id()),
         has_several_names_(inode.row.attributes().link_count() > 1),
+        is_directory_(inode.is_directory()),
         is_parallel_(source != nullptr && !shard.active_moves.contains(file_id_)) {
     proto::Action::ChangeNames& change = *action_.mutable_change_names();
     change.set_file_id(file_id_);
@@ -85,6 +88,10 @@ class NameChange {
     change.set_removes_source(removes_source);
     if (target != nullptr) *change.mutable_target() = *target;
     if (request.message.has_delegation_change()) *change.mutable_delegation_change() = get_delegation_change(request);
+    if (is_directory_) return;
+    transaction.set_provisional_hook([this] {
+      provisional_change_ = shard_.link_count_order.add_provisional_change(file_id_, request_.message.client_id());
+    });
   }
 
   // For an operation that may fail although no action of prepare_entries() fails or has a result.
@@ -93,8 +100,16 @@ class NameChange {
   Task<Result<std::vector<PrepareResult>>> prepare_entries(std::vector<AddressedAction> actions) {
     if (!is_parallel_) co_return co_await prepare_serially(std::move(actions));
     HLFS_CO_TRY(co_await transaction_.prepare_locally(action_));
+    std::optional<Task<Status>> confirmation;
+    if (!is_directory_ && hides_link_count(request_.message)) {
+      // A change that is pending during its prepares delays the observers, and cannot be overtaken beside an older one.
+      const bool is_shared = has_several_names_ || request_.message.has_link();
+      if (shard_.link_count_order.has_observers(file_id_) || (is_shared && transaction_.has_slow_participant(actions)))
+        co_return co_await transaction_.prepare_all(std::move(actions));
+      if (needs_confirmation(shard_, request_)) confirmation = confirm_during_prepares();
+    }
     co_return co_await transaction_.prepare_with_provisional_record(std::move(actions), request_, file_id_,
-                                                                    has_several_names_);
+                                                                    has_several_names_, std::move(confirmation));
   }
   Task<Result<std::vector<PrepareResult>>> prepare_entry(AddressedAction action) {
     std::vector<AddressedAction> actions;
@@ -108,13 +123,42 @@ class NameChange {
     if (is_parallel_) co_return Status{};
     // Without a source, no lock keeps the file's last name, so the decision must not wait for a confirmation.
     if (!action_.change_names().has_source() || needs_confirmation(shard_, request_))
-      HLFS_CO_TRY(co_await confirm_sender(shard_, request_));
+      HLFS_CO_TRY(co_await confirm_change());
     HLFS_CO_TRY(co_await transaction_.acquire_locks({make_inode_lock(file_id_)}));
     HLFS_CO_TRY(co_await transaction_.prepare_locally(action_));
     co_return Status{};
   }
 
+  Task<Status> commit_change() {
+    // The confirmation of a late intent must follow it.
+    if (is_parallel_ && request_.requires_confirmation && request_.reservation) {
+      count_event<"sender.confirmation_repeated">();
+      request_.reservation.reset();
+      reservation_ = {};
+    }
+    if (needs_confirmation(shard_, request_)) HLFS_CO_TRY(co_await confirm_change());
+    co_return co_await commit_operation(shard_, transaction_, request_, file_id_);
+  }
+
  private:
+  Task<Status> confirm_during_prepares() {
+    count_event<"sender.probed_during_prepares">();
+    HLFS_CO_TRY(co_await confirm_change());
+    co_return check_sender_waiting(shard_, request_);
+  }
+
+  Task<Status> confirm_change() {
+    if (is_directory_) co_return co_await confirm_sender(shard_, request_);
+    LinkCountOrder& order = shard_.link_count_order;
+    HLFS_CO_TRY(co_await order.wait_until_may_reserve(file_id_, request_.message.client_id()));
+    // The change commutes with the others only while none of them can add, remove or link its source.
+    if (const proto::Action::ChangeNames& change = action_.change_names(); !is_parallel_ && change.has_source())
+      HLFS_CO_TRY(
+          co_await transaction_.acquire_locks({make_name_lock(file_id_, change.source(), !change.removes_source())}));
+    reservation_ = order.add_reservation(file_id_, request_.message.client_id());
+    co_return co_await confirm_sender(shard_, request_, file_id_);
+  }
+
   // A refused PutEntry leaves no lock, and the file may have lacked the source at that instant, even if it has it
   // again. Only a repetition under the source's lock gives an error that describes both names.
   Task<Result<std::vector<PrepareResult>>> prepare_serially(std::vector<AddressedAction> actions) {
@@ -132,8 +176,12 @@ class NameChange {
   Request& request_;
   FileId file_id_;
   bool has_several_names_;
+  bool is_directory_;
   bool is_parallel_;
   proto::Action action_;
+  // In the LinkCountOrder, until the decision.
+  ScopeGuard provisional_change_;
+  ScopeGuard reservation_;
 };
 
 Task<Status> prepare_replacement(Transaction& transaction, const proto::Entry& renamed, const proto::Entry& replaced,
@@ -160,6 +208,7 @@ Task<Status> remove_directory(NamespaceShard& shard, Transaction& transaction, R
   actions.insert(actions.begin(), make_remove_entry(name, directory_id));
   HLFS_CO_TRY(co_await transaction.prepare_with_provisional_record(std::move(actions), request, directory_id, false));
   co_await shard.reach_step("operation.prepared", directory_id);
+  if (needs_confirmation(shard, request)) HLFS_CO_TRY(co_await confirm_sender(shard, request));
   co_return co_await commit_operation(shard, transaction, request, directory_id);
 }
 
@@ -190,7 +239,7 @@ Task<Status> handle_link(NamespaceShard& shard, Coordinator& coordinator, Reques
     if (results[0].shard != shard.id && results[0].shard != shard.active_moves.get_move(file_id).destination)
       count_event<"race.third_server_link_during_move">();
   }
-  co_return co_await commit_operation(shard, transaction, request, file_id);
+  co_return co_await change.commit_change();
 }
 
 Task<Status> handle_remove(NamespaceShard& shard, Coordinator& coordinator, Request& request) {
@@ -209,7 +258,7 @@ Task<Status> handle_remove(NamespaceShard& shard, Coordinator& coordinator, Requ
   HLFS_CO_TRY(co_await change.prepare_entry(make_remove_entry(message.name(), file_id)));
   HLFS_CO_TRY(co_await change.begin_decision());
   if (shard.active_moves.contains(file_id)) count_event<"race.unlink_during_move">();
-  co_return co_await commit_operation(shard, transaction, request, file_id);
+  co_return co_await change.commit_change();
 }
 
 Task<Status> handle_rename(NamespaceShard& shard, Coordinator& coordinator, Request& request) {
@@ -271,7 +320,7 @@ Task<Status> handle_rename(NamespaceShard& shard, Coordinator& coordinator, Requ
     co_return Status{};
   }
   if (shard.active_moves.contains(file_id)) count_event<"race.rename_during_move">();
-  co_return co_await commit_operation(shard, transaction, request, file_id);
+  co_return co_await change.commit_change();
 }
 
 }  // namespace hlfs

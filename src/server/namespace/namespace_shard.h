@@ -1,6 +1,7 @@
 #pragma once
 
 #include "namespace/active_moves.h"
+#include "namespace/link_count_order.h"
 #include "namespace/range_acquirer.h"
 #include "namespace/running_writes.h"
 #include "namespace/stable_directories.h"
@@ -35,6 +36,7 @@ struct NamespaceShard : Shard {
   ChangeWatchers entry_watchers;  // Notified when a directory's entries change or get an intent.
   RangeAcquirer ranges{*this};
   ActiveMoves active_moves;
+  LinkCountOrder link_count_order{runtime};
   RunningWrites running_writes;
   WideningTriggers widening{*this};
 

@@ -26,9 +26,11 @@ ChannelHandle select_channel(NamespaceShard& shard, const Request& request) {
   return request.call.get_channel();
 }
 
-Task<Status> confirm_sender(NamespaceShard& shard, Request& request) {
+Task<Status> confirm_sender(NamespaceShard& shard, Request& request, FileId ordered_file_id) {
   LockSet locks;
-  std::ranges::transform(list_changed_subjects(request.message), std::back_inserter(locks), make_reservation_lock);
+  for (const AccessSubject& subject : list_changed_subjects(request.message)) {
+    if (subject != make_subject(SubjectKind::kFile, ordered_file_id)) locks.push_back(make_reservation_lock(subject));
+  }
   if (const uint64_t replaced_id = request.reply.rename().replaced_file_id()) {
     for (const SubjectKind kind : {SubjectKind::kFile, SubjectKind::kParent})
       locks.push_back(make_reservation_lock(make_subject(kind, replaced_id)));
@@ -48,6 +50,22 @@ Task<Status> confirm_sender(NamespaceShard& shard, Request& request) {
   count_event<"sender.confirmed">();
   request.reservation = std::move(reservation);
   co_return Status{};
+}
+
+std::optional<LinkCountOrder::Ticket> enter_link_count_order(NamespaceShard& shard, Request& request, FileId file_id) {
+  if (file_id == 0) return std::nullopt;
+  LinkCountOrder& order = shard.link_count_order;
+  const LinkCountOrder::Ticket arrival = order.take_ticket();
+  if (observes_link_count(request.message))
+    request.observation = order.add_observer(file_id, arrival, request.message.client_id());
+  return order.has_changes(file_id) ? std::optional(arrival) : std::nullopt;
+}
+
+Task<Status> wait_for_name_changes(NamespaceShard& shard, const Request& request, FileId file_id,
+                                   LinkCountOrder::Ticket arrival) {
+  LinkCountOrder& order = shard.link_count_order;
+  if (observes_link_count(request.message)) HLFS_CO_TRY(co_await order.wait_for_reservations(file_id, arrival));
+  co_return co_await order.wait_until_may_overtake(file_id, arrival, request.message.client_id());
 }
 
 bool begin_access(Shard& shard, const Request& request, const AccessSubjects& subjects) {

@@ -12,8 +12,15 @@ ChannelHandle find_client_channel(NamespaceShard& shard, uint64_t client_id);
 // Returns the connection for a call to the sender of `request`.
 ChannelHandle select_channel(NamespaceShard& shard, const Request& request);
 
-// After a success, needs_confirmation() is false until `request.reservation` is released.
-Task<Status> confirm_sender(NamespaceShard& shard, Request& request);
+// After a success, needs_confirmation() is false until `request.reservation` is released. Does not reserve the subject
+// SubjectKind::kFile of `ordered_file_id`, for which the caller has a reservation in the LinkCountOrder.
+Task<Status> confirm_sender(NamespaceShard& shard, Request& request, FileId ordered_file_id = {});
+
+// For a request whose access to the file has just been recorded. If this returns a ticket, it must call
+// wait_for_name_changes() before it reads.
+std::optional<LinkCountOrder::Ticket> enter_link_count_order(NamespaceShard& shard, Request& request, FileId file_id);
+Task<Status> wait_for_name_changes(NamespaceShard& shard, const Request& request, FileId file_id,
+                                   LinkCountOrder::Ticket arrival);
 
 // Records the access. Returns false if it must first call wait_for_reservations().
 bool begin_access(Shard& shard, const Request& request, const AccessSubjects& subjects);

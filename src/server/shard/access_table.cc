@@ -69,7 +69,7 @@ AccessSubjects list_accessed_subjects(const proto::ShardRequest& request) {
   if (request.has_begin_listing()) subjects.push_back(make_subject(kListing, request.begin_listing().directory_id()));
   if (request.has_get_entry_change())
     subjects.push_back(make_subject(kListing, request.get_entry_change().directory_id()));
-  if (const uint64_t file_id = get_changed_file_id(request) | get_read_file_id(request))
+  if (const FileId file_id = get_accessed_file_id(request); file_id != 0)
     subjects.push_back(make_subject(kFile, file_id));
   return subjects;
 }
@@ -90,6 +90,23 @@ AccessSubjects list_changed_subjects(const proto::ShardRequest& request) {
     for (const SubjectKind kind : {kListing, kEntries}) subjects.push_back(make_subject(kind, directory_id));
   }
   return subjects;
+}
+
+// A link without a source reveals whether the file has any name.
+bool hides_link_count(const proto::ShardRequest& request) {
+  if (request.has_rename() || request.link().has_source()) return request.hides_link_count();
+  return request.has_remove() || request.lookup().options().hides_link_count() ||
+         request.get_attributes().options().hides_link_count();
+}
+
+bool observes_link_count(const proto::ShardRequest& request) {
+  return (get_changed_file_id(request) != 0 || request.has_lookup() || request.has_get_attributes() ||
+          request.has_recall()) &&
+         !hides_link_count(request);
+}
+
+FileId get_accessed_file_id(const proto::ShardRequest& request) {
+  return FileId{get_changed_file_id(request) | get_read_file_id(request)};
 }
 
 void AccessTable::insert_access(AccessSubject subject, uint64_t client_id, Instant time) {

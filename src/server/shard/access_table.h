@@ -32,6 +32,12 @@ AccessSubject make_subject(SubjectKind kind, uint64_t file_id, std::string_view 
 AccessSubjects list_accessed_subjects(const proto::ShardRequest& request);
 // Returns the subjects whose accesses `request` must not follow once its sender has ended.
 AccessSubjects list_changed_subjects(const proto::ShardRequest& request);
+// Whether the reply to `request` shows no user the link count or change time of a file that is not a directory.
+bool hides_link_count(const proto::ShardRequest& request);
+// Whether `request` is an observer (namespace/link_count_order.h) of the file that it accesses.
+bool observes_link_count(const proto::ShardRequest& request);
+// Returns the file that `request` reads or changes, or 0. A Lookup names no file.
+FileId get_accessed_file_id(const proto::ShardRequest& request);
 
 // The recent accesses to one shard during one term.
 class AccessTable {

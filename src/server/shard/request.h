@@ -63,6 +63,7 @@ struct Request {
   bool requires_confirmation = false;    // Whatever the accesses to this shard are.
   bool is_unconfirmed = false;           // See ShardError.is_unconfirmed.
   std::optional<LockGuard> reservation;  // Of a confirmed change.
+  ScopeGuard observation;                // See namespace/link_count_order.h.
 };
 
 // A change may take effect, or become recoverable, only without a suspension after this has returned false.

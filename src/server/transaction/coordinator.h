@@ -59,6 +59,7 @@ class Coordinator {
   DecisionOrder decision_order_;
   DecisionGate decision_gate_;
   std::set<ShardId> unresponsive_shards_;  // From an unanswered prepare until the next successful one.
+  std::set<ShardId> slow_shards_;          // Those whose latest prepare has exceeded kSlowPrepareDuration.
   std::vector<std::string> finished_keys_;
   Timer deletion_timer_{shard_.runtime};
   TaskScope tasks_;

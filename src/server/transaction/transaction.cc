@@ -6,6 +6,7 @@ namespace hlfs {
 namespace {
 
 constexpr int kMaximumRedirectCount = 6;
+constexpr Duration kSlowPrepareDuration = 50ms;
 
 }  // namespace
 
@@ -70,7 +71,13 @@ Task<Result<proto::ActionResult>> Transaction::prepare_remotely(ShardId shard, c
   }
   const bool has_sender = request_ != nullptr && request_->message.has_sender();
   if (has_sender) *call.request.mutable_sender() = request_->message.sender();
+  const Instant start_time = shard_.runtime.get_time();
   ShardResult reply = co_await shard_.router.call_shard(shard, call);
+  if (shard_.runtime.get_time() - start_time > kSlowPrepareDuration) {
+    coordinator_.slow_shards_.insert(shard);
+  } else {
+    coordinator_.slow_shards_.erase(shard);
+  }
   if (reply) {
     if (has_sender) request_->requires_confirmation |= reply->action_result().is_late();
     coordinator_.unresponsive_shards_.erase(shard);
@@ -143,10 +150,11 @@ Task<Result<std::vector<PrepareResult>>> Transaction::prepare_all(std::vector<Ad
 }
 
 Task<Result<std::vector<PrepareResult>>> Transaction::prepare_with_provisional_record(
-    std::vector<AddressedAction> actions, const Request& request, FileId file_id, bool records_without_intents) {
+    std::vector<AddressedAction> actions, const Request& request, FileId file_id, bool records_without_intents,
+    std::optional<Task<Status>> confirmation) {
   HLFS_CHECK(intents_.empty(), "sequence={}", id_.sequence());
   // A later leader could not ask the sender.
-  needs_serial_commit_ = needs_confirmation(shard_, request);
+  needs_serial_commit_ = !confirmation && needs_confirmation(shard_, request);
   const size_t action_count = local_actions_.size() + actions.size();
   std::optional<Result<std::vector<PrepareResult>>> results;
   TaskScope scope;
@@ -156,12 +164,26 @@ Task<Result<std::vector<PrepareResult>>> Transaction::prepare_with_provisional_r
     return std::cmp_less(intent.shard(), shard_.router.get_maps().get_map()->shards_size());
   });
   // Every remote prepare has started. A local one that has to wait for a lock or a grant prevents the record.
-  if (!needs_serial_commit_ && !has_failed_ && are_shards_known &&
-      local_actions_.size() + intents_.size() == action_count && (records_without_intents || !intents_.empty())) {
-    propose_provisional_record(request, file_id);
+  const bool have_all_started = local_actions_.size() + intents_.size() == action_count;
+  bool needs_record = are_shards_known && have_all_started && (records_without_intents || !intents_.empty());
+  Status status;
+  if (confirmation) {
+    status = co_await *confirmation;
+    has_failed_ |= !status;
+    needs_record &= !results;  // After the prepares, the decision's own entry is as fast.
   }
+  if (needs_record && !needs_serial_commit_ && !has_failed_) propose_provisional_record(request, file_id);
   co_await scope.wait_until_empty();
+  HLFS_CO_TRY(status);
+  // This shard may have taken a name over from another one since the confirmation.
+  if (confirmation && (!have_all_started || needs_serial_commit_)) request_->requires_confirmation = true;
   co_return std::move(*results);
+}
+
+bool Transaction::has_slow_participant(std::span<const AddressedAction> actions) const {
+  return std::ranges::any_of(actions, [this](const AddressedAction& action) {
+    return coordinator_.slow_shards_.contains(action.first) || coordinator_.unresponsive_shards_.contains(action.first);
+  });
 }
 
 void Transaction::propose_provisional_record(const Request& request, FileId file_id) {
@@ -188,6 +210,7 @@ void Transaction::propose_provisional_record(const Request& request, FileId file
   provisional_key_ = {file_id, record.log_index()};
   order_membership_ =
       coordinator_.decision_order_.add_member(*provisional_key_, shard_.runtime.get_time(), record.client_id());
+  if (provisional_hook_) provisional_hook_();
 }
 
 Task<Status> Transaction::acquire_locks(LockSet locks) {

@@ -37,9 +37,15 @@ class Transaction {
   // Like prepare_all, for the last actions of a transaction that has no intents yet. Unless an action has a result,
   // the caller must then call commit_request(), because a later leader may commit. With `records_without_intents`, this
   // applies also if all actions are local, so that readers of the file never wait for the decision's entry.
-  Task<Result<std::vector<PrepareResult>>> prepare_with_provisional_record(std::vector<AddressedAction> actions,
-                                                                           const Request& request, FileId file_id,
-                                                                           bool records_without_intents);
+  // `confirmation` runs beside the prepares, and the record follows its success. Unless all prepares succeed at once
+  // and without a result, Request::requires_confirmation is set, and the caller must repeat it.
+  Task<Result<std::vector<PrepareResult>>> prepare_with_provisional_record(
+      std::vector<AddressedAction> actions, const Request& request, FileId file_id, bool records_without_intents,
+      std::optional<Task<Status>> confirmation = {});
+  // `hook` runs when the provisional record is proposed.
+  void set_provisional_hook(std::function<void()> hook) { provisional_hook_ = std::move(hook); }
+  // Whether the latest prepare at a shard of `actions` was slow or unanswered.
+  bool has_slow_participant(std::span<const AddressedAction> actions) const;
   // Prepares `action` on this shard, and returns a redirect instead of following it.
   Task<Result<proto::ActionResult>> prepare_locally(proto::Action& action);
   // Takes locks on this shard until the decision.
@@ -76,6 +82,7 @@ class Transaction {
   // A prepare was refused or redirected, or has a result. A later leader would abort the provisional record.
   bool needs_serial_commit_ = false;
   std::optional<DecisionOrder::Key> provisional_key_;
+  std::function<void()> provisional_hook_;
   ScopeGuard order_membership_;
   size_t running_step_count_ = 0;
   std::optional<ScopeGuard> permit_;

@@ -1,5 +1,4 @@
 """Two mounts use one program or one reference."""
-import contextlib
 import os
 import shutil
 import subprocess
@@ -28,20 +27,28 @@ def test_program_survives_an_overwrite_on_another_mount(directories):
 
 def test_slow_mount_delays_no_link_of_a_shared_reference(mounted_cluster, directories):
     def link_reference(mount_index):
-        directory = directories[mount_index]
-        with contextlib.suppress(OSError):
-            os.link(directory / "reference", directory / f"run{mount_index}/input")
-            os.unlink(directory / f"run{mount_index}/input")
-            link_counts[mount_index] += 1
+        path = directories[mount_index] / f"run{mount_index}/input"
+        os.link(directories[mount_index] / "reference", path)
+        descriptor = os.open(path, os.O_RDONLY)
+        assert os.read(descriptor, 8) == b"ACGT"
+        os.close(descriptor)
+        os.unlink(path)
+        link_counts[mount_index] += 1
+
+    def count_waits():
+        events = mounted_cluster.run_json("events")["events"]
+        return [events[name] for name in ("sender.reservation_awaited", "link_count.observer_waited",
+                                          "link_count.overtaking_waited")]
 
     link_counts = [0, 0]
     (directories[0] / "reference").write_text("ACGT")
     for index in range(2):
         (directories[0] / f"run{index}").mkdir()
-    with repeat_in_background(lambda _: link_reference(0)), repeat_in_background(lambda _: link_reference(1)), \
-            expect_failure("slow-client-delays-shared-reference", is_intermittent=True):
+    initial_counts = count_waits()
+    with repeat_in_background(lambda _: link_reference(0)), repeat_in_background(lambda _: link_reference(1)):
         for _ in range(100):
             time.sleep(0.05)
             with pause_processes(mounted_cluster.get_mount_pid(0)):
                 expected_count = link_counts[1] + 2
-                wait_until(lambda: link_counts[1] >= expected_count, 0.5, "two links beside the paused mount", 0.005)
+                wait_until(lambda: link_counts[1] >= expected_count, 60, "two links beside the paused mount", 0.005)
+    assert count_waits() == initial_counts

@@ -74,6 +74,8 @@ RunConfiguration generate_configuration(uint64_t seed) {
   cluster.client.uses_leases = !generator.generate_one_in(5);
   cluster.client.entry_cache_size = generator.select_value<size_t>({2, 1 << 10, 1 << 10});
   cluster.client.operation_timeout = generator.select_value<Duration>({2s, 5min, 5min, 5min});
+  cluster.client.shows_read_link_counts = seed % 4 != 1;
+  cluster.client.shows_changed_link_counts = seed % 2 == 0;
   cluster.network.maximum_delay = generator.select_value<Duration>({100us, 500us, 5ms});
   cluster.drive.log_latency = generator.select_value<Duration>({100us, 1ms, 10ms});
   cluster.drive.job_latency = generator.select_value<Duration>({200us, 2ms, 10ms});

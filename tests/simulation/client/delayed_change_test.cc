@@ -47,7 +47,9 @@ const std::map<std::string, Task<> (*)(Side&)> kChanges{
      [](Side& side) { return discard_result(side.paths.rename(side.get_path("child"), side.get_path("new"))); }},
     // By id, because the wait for the job's lease of "child" would outlast the delay of the change.
     {"remove_inner",
-     [](Side& side) { return discard_result(side.paths.get_client().remove_directory({side.child_id, "inner"})); }},
+     [](Side& side) {
+       return discard_result(side.paths.get_client().remove_directory({side.child_id, "inner"}));
+     }},
     {"move_inner",
      [](Side& side) {
        return discard_result(side.paths.get_client().rename({side.child_id, "inner"}, {side.directory_id, "new"}));
@@ -104,7 +106,17 @@ Task<std::string> change_mode(Side& side) {
                          [](const Attributes& attributes) { return attributes.link_count(); });
 }
 
+// The calls before the read of the link count may overtake the job's change.
+Task<std::string> link_and_count(Side& side) {
+  Client& client = side.paths.get_client();
+  EXPECT_OK(co_await side.paths.link(side.get_path("first"), side.get_path("input")));
+  EXPECT_OK(co_await side.paths.unlink(side.get_path("input")));
+  co_return co_await describe_result(client.get_attributes(side.file_id, /*shows_link_count=*/true),
+                                     [](const Attributes& attributes) { return attributes.link_count(); });
+}
+
 const std::map<std::string, Task<std::string> (*)(Side&)> kReads{
+    {"link_and_count", link_and_count},
     {"chmod", change_mode},
     {"rmdir", [](Side& side) { return describe_refusal(side.paths.remove_directory(side.get_path("child"))); }},
     {"replace_child", replace_child},
@@ -133,6 +145,7 @@ const std::map<std::string, Task<std::string> (*)(Side&)> kReads{
 struct Case {
   std::string change;
   std::string read;
+  bool hides_link_counts = false;  // Both clients, as a mount does.
 };
 
 void PrintTo(const Case& test_case, std::ostream* output) { *output << test_case.change << "_" << test_case.read; }
@@ -143,9 +156,11 @@ enum class Fault : uint8_t { kNone, kSlowServer, kCrash, kGrowth };
 bool run_case(const Case& test_case, uint64_t seed, Fault fault) {
   SimulatedCluster cluster({.seed = seed, .server = {.cluster_id = 1}});
   Simulator& simulator = cluster.get_simulator();
-  SimulatedClient& job_machine = cluster.add_client();
+  ClientOptions options = cluster.get_options().client;
+  options.shows_read_link_counts = options.shows_changed_link_counts = !test_case.hides_link_counts;
+  SimulatedClient& job_machine = cluster.add_client(options);
   Side job{PathClient(job_machine.get_client()), fmt::format("/{}", seed)};
-  Side retry{PathClient(cluster.add_client().get_client()), job.directory};
+  Side retry{PathClient(cluster.add_client(options).get_client()), job.directory};
   job.child_id = retry.child_id = cluster.run_task(job.paths.create_directories(job.get_path("child"))).value();
   if (test_case.change.ends_with("_inner")) {
     retry.inner_id = cluster.run_task(job.paths.create_directories(job.get_path("child/inner"))).value();
@@ -208,6 +223,13 @@ INSTANTIATE_TEST_SUITE_P(Attributes, DelayedChangeTest,
                                          Case{"create", "stat_directory"}, Case{"link", "stat_directory"},
                                          Case{"unlink", "stat_directory"}, Case{"rmdir", "stat_directory"},
                                          Case{"link", "chmod"}),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(HiddenLinkCount, DelayedChangeTest,
+                         testing::Values(Case{"link", "link_and_count", true}, Case{"unlink", "link_and_count", true},
+                                         Case{"link", "stat_new", true}, Case{"unlink", "stat", true},
+                                         Case{"rename", "stat", true}, Case{"rename", "stat_new", true},
+                                         Case{"truncate", "stat", true}, Case{"link", "list", true},
+                                         Case{"replace", "stat", true}, Case{"rename_directory", "lease", true}),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Directories, DelayedChangeTest,
                          testing::Values(Case{"remove_inner", "rmdir"}, Case{"move_inner", "rmdir"},

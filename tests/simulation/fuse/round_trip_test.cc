@@ -424,6 +424,35 @@ TEST_F(RoundTripTest, LinkOfARemovedNameToItselfFails) {
   }
 }
 
+TEST_F(RoundTripTest, OnlyAStatWaitsForTheLinkOfASlowClient) {
+  const EntryName source = get_entry_name("/references/genome");
+  for (const int number : {SYS_newfstatat, SYS_fstat}) {
+    SimulatedClient& slow = cluster_.add_client();
+    const Attributes file = cluster_.run_task(slow.get_client().lookup(source)).value();
+    stat_path("/references/genome");
+    std::optional<Result<Attributes>> slow_link;
+    TaskScope tasks;
+    tasks.spawn(
+        store_result(slow.get_client().link(source, {source.directory_id, fmt::format("{}", number)}), slow_link));
+    cluster_.get_network().set_send_delay(slow.get_process(), 1s);
+
+    link("/references/genome", "/work/task/input");
+    rename("/work/task/input", "/work/task/renamed");
+    begin_call({SYS_openat, {0, 0, O_RDONLY}}, {"/work/task/renamed"});
+    const NodeId node_id = resolve_path("/work/task/renamed").node_id;
+    for (int count = 0; count < 2; ++count) check_permission(node_id);
+    remove("/work/task/renamed");
+    begin_call({SYS_linkat}, {"/proc/self/fd/3", "/work/task/input"});
+    check_permission(node_id);
+    ASSERT_FALSE(slow_link);
+
+    begin_call({number}, {"/references/genome"});
+    if (number == SYS_newfstatat) resolve_path("/references/genome");
+    EXPECT_EQ(get_attributes(node_id).value().link_count(), file.link_count() + 1);
+    cluster_.run_task(tasks.wait_until_empty());
+  }
+}
+
 TEST_F(RoundTripTest, RenameOfAReplacedSourceIsNotRefused) {
   create_file("/work/task/first");
   ASSERT_OK(cluster_.run_task(other_.rename(get_entry_name("/work/task/first"), get_entry_name("/work/task/moved"))));

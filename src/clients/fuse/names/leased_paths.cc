@@ -205,6 +205,7 @@ Task<Result<Attributes>> LeasedPaths::lookup(uint32_t thread_id, const Node& par
   walk->refuses_creation = false;
   if (is_readable_rename(walk->call)) walk->rename_parents.record_lookup(name.name);
   walk->has_found_link_target = walk->call.is_link() && co_await is_new_name(thread_id, *walk, name.name);
+  options.shows_link_count = walk->call.is_stat();  // See take_resolved_file.
 
   co_await prefetcher_.wait_for_lease(name);
   if (prefetcher_.should_prefetch(parent, name.name)) {

@@ -78,7 +78,12 @@ Task<Result<Attributes>> AttributeOperations::read_attributes(const Caller& call
       file && file->change_time() >= node.change_time) {
     co_return std::move(*file);
   }
-  co_return co_await mount_.client.get_attributes(node.file_id);
+  bool shows_link_count = !mount_.kernel_cache.is_own_thread(caller.thread_id);
+  if (shows_link_count) {
+    const SystemCall call = co_await mount_.processes.read_call(caller.thread_id);
+    shows_link_count = !call.changes_name() && !call.opens_file();
+  }
+  co_return co_await mount_.client.get_attributes(node.file_id, shows_link_count);
 }
 
 // The permission check of a link or a chmod must not wait for another mount, and an open recalls the writes itself.

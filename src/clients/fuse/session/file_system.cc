@@ -14,6 +14,9 @@ Task<> signal_end(Task<> task, Future<bool> is_finished) {
 }  // namespace
 
 void MountedFileSystem::set_client_hooks(ClientOptions& options, MountedFileSystem* const& file_system) {
+  // Only a GETATTR without a file handle shows them, and the lookup of a stat, which that request reuses.
+  options.shows_read_link_counts = false;
+  options.shows_changed_link_counts = false;
   options.on_directory_change = [&file_system](FileId directory_id) -> Task<> {
     if (file_system == nullptr) co_return;
     const Future<bool> is_finished;
