@@ -7,6 +7,7 @@
 #include "cluster_map/snapshot_queries.h"
 #include "layout/name_hash.h"
 #include "layout/narrow_layout.h"
+#include "routing/hidden_xattr.h"
 #include "routing/recall_rules.h"
 #include "routing/snapshot_catalog.h"
 

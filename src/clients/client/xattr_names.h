@@ -9,8 +9,6 @@ namespace hlfs {
 
 inline constexpr std::string_view kUserPrefix = "user.";
 inline constexpr std::string_view kTrustedPrefix = "trusted.";
-// The source of a directory that `hlfs sync` has imported. No listing has it, so no copy of the directory gets it.
-inline constexpr const char* kSyncOriginXattr = "trusted.hlfs.sync_origin";
 
 // Access control lists and security labels would be stored without being enforced.
 inline Status check_xattr_namespace(std::string_view name) {

@@ -4,8 +4,8 @@
 #include "client/mount_identity.h"
 #include "client/path_walker.h"
 #include "client/tree_removal.h"
-#include "client/xattr_names.h"
 #include "common/check.h"
+#include "routing/hidden_xattr.h"
 #include "runtime/synchronization.h"
 #include "transfer/file_tree.h"
 

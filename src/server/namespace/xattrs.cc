@@ -3,6 +3,7 @@
 #include "namespace/content.h"
 #include "namespace/inode.h"
 #include "namespace/sender_confirmation.h"
+#include "routing/hidden_xattr.h"
 
 namespace hlfs {
 namespace {
@@ -56,7 +57,11 @@ Task<Status> handle_set_xattr(NamespaceShard& shard, Request& request) {
   if (exists && message.must_create()) co_return make_error(ErrorCode::kExists);
   if (!exists && (message.must_replace() || !message.has_value())) co_return make_error(ErrorCode::kNoAttribute);
   const uint32_t xattr_count = inode.get_attributes().xattr_count() + int{message.has_value()} - int{exists};
-  if (xattr_count > kMaximumXattrCount) {
+  const auto has_hidden_xattr = [&] {
+    return message.name() == kSyncOriginXattr ||
+           request.rows.contains(make_xattr_key(inode.get_id(), kSyncOriginXattr));
+  };
+  if (xattr_count > kMaximumXattrCount && xattr_count > kMaximumXattrCount + uint32_t{has_hidden_xattr()}) {
     co_return make_error(ErrorCode::kNoSpace, "a file can have {} extended attributes", kMaximumXattrCount);
   }
   if (message.has_value()) {

@@ -100,6 +100,18 @@ def test_sync_changes_metadata_without_a_copy(sync):
     sync.check_trees()
 
 
+def test_imported_directory_has_the_usual_limit_of_xattrs(mounted_cluster, directories):
+    """The source is on a mount, because a local file system may not store that many."""
+    importer = Sync(mounted_cluster, directories[1] / "local", directories[0], is_import=True)
+    importer.source.mkdir(parents=True)
+    for index in range(256):
+        os.setxattr(importer.source, f"user.{index}", b"")
+    importer.run()
+    importer.check_trees()
+    with pytest.raises(OSError, match="No space"):
+        os.setxattr(importer.target, "user.256", b"")
+
+
 def test_sync_follows_changes_of_content_and_links(sync):
     sync.run()
     (sync.source / "references/genome").write_text("shorter")
