@@ -13,22 +13,33 @@ namespace hlfs {
 
 namespace fs = std::filesystem;
 
+bool PathResolution::is_dangling() const {
+  return error_number == ENOENT || error_number == ENOTDIR || error_number == ELOOP || error_number == ENAMETOOLONG;
+}
+
 PathResolution LocalPathResolver::resolve_symlink(const std::string& directory, const std::string& symlink_target) {
   PathResolution resolution;
   int symlink_count = 0;
   Lookup result = nullptr;
-  if (!symlink_target.starts_with('/')) {
-    std::error_code error;
-    const fs::path absolute_path = fs::absolute(directory, error);
-    if (error) return {.error_number = error.value()};
-    result = resolve_path(nullptr, absolute_path, symlink_count, resolution.entries);
-  }
+  if (!symlink_target.starts_with('/')) result = resolve_directory(directory, symlink_count, resolution.entries);
   if (result) {
     resolution.entries.clear();
     result = resolve_path(*result, symlink_target, symlink_count, resolution.entries);
   }
   if (!result) resolution.error_number = result.error();
   return resolution;
+}
+
+LocalPathResolver::Lookup LocalPathResolver::resolve_directory(const std::string& path, int& symlink_count,
+                                                               std::vector<const ResolvedEntry*>& entries) {
+  std::error_code error;
+  const fs::path absolute_path = fs::absolute(path, error);
+  if (error) return tl::unexpected(error.value());
+  const Lookup directory = resolve_path(nullptr, absolute_path, symlink_count, entries);
+  if (directory || directory.error() != EACCES || path.starts_with('/')) return directory;
+  // The kernel does not search the ancestors of the working directory.
+  const Lookup working_directory = look_up_entry(nullptr, ".");
+  return working_directory ? resolve_path(*working_directory, path, symlink_count, entries) : working_directory;
 }
 
 LocalPathResolver::Lookup LocalPathResolver::resolve_path(const ResolvedEntry* directory, const std::string& path,
@@ -40,8 +51,8 @@ LocalPathResolver::Lookup LocalPathResolver::resolve_path(const ResolvedEntry* d
   for (const fs::path& name : fs::path(path).relative_path()) {
     const ResolvedEntry* parent = *current;
     if (parent->type != proto::FILE_TYPE_DIRECTORY) return tl::unexpected(ENOTDIR);
-    if (name.empty() || name == "." || (name == ".." && parent->parent == nullptr)) continue;
-    current = name == ".." ? parent->parent : look_up_entry(parent, name);
+    if (name.empty() || name == ".") continue;
+    current = name == ".." ? look_up_parent(*parent) : look_up_entry(parent, name);
     if (!current) return current;
     entries.push_back(*current);
     if ((*current)->type != proto::FILE_TYPE_SYMLINK) continue;
@@ -50,6 +61,11 @@ LocalPathResolver::Lookup LocalPathResolver::resolve_path(const ResolvedEntry* d
     if (!current) return current;
   }
   return current;
+}
+
+LocalPathResolver::Lookup LocalPathResolver::look_up_parent(const ResolvedEntry& directory) {
+  if (directory.parent != nullptr) return directory.parent;
+  return directory.path == "/" ? &directory : look_up_entry(nullptr, join_path(directory.path, ".."));
 }
 
 LocalPathResolver::Lookup LocalPathResolver::look_up_entry(const ResolvedEntry* parent, const std::string& name) {

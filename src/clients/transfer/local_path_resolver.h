@@ -8,8 +8,8 @@
 namespace hlfs {
 
 struct ResolvedEntry {
-  std::string path;                       // Absolute. Only its last name can be a symlink.
-  const ResolvedEntry* parent = nullptr;  // Null for the root.
+  std::string path;                       // Only its last name can be a symlink.
+  const ResolvedEntry* parent = nullptr;  // Null for the root, and for a relative path of only dots.
   proto::FileType type{};
   std::string symlink_target;
   uint64_t inode_number = 0;
@@ -19,6 +19,9 @@ struct ResolvedEntry {
 };
 
 struct PathResolution {
+  // Whether the path leads to no file, as opposed to an error that hides the result.
+  bool is_dangling() const;
+
   // The last one is the result. After an error, it is the directory in which the next name has failed.
   std::vector<const ResolvedEntry*> entries;
   int error_number = 0;
@@ -35,8 +38,10 @@ class LocalPathResolver {
  private:
   using Lookup = tl::expected<const ResolvedEntry*, int>;  // The error is an errno.
 
+  Lookup resolve_directory(const std::string& path, int& symlink_count, std::vector<const ResolvedEntry*>& entries);
   Lookup resolve_path(const ResolvedEntry* directory, const std::string& path, int& symlink_count,
                       std::vector<const ResolvedEntry*>& entries);
+  Lookup look_up_parent(const ResolvedEntry& directory);
   Lookup look_up_entry(const ResolvedEntry* parent, const std::string& name);
 
   FileTree& local_tree_;

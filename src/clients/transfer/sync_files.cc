@@ -79,6 +79,9 @@ Status FileSynchronizer::compare_file(const SyncName& name, const Result<TreeEnt
     });
     return {};
   }
+  if (is_symlink(source->attributes) && source->attributes.symlink_target() != target->attributes.symlink_target()) {
+    HLFS_TRY(remover_.check_symlink_update(name, *source, *target));
+  }
   HLFS_TRY_ASSIGN(const bool is_current, is_known_current(name, *source, *target));
   if (is_current && source->attributes.link_count() <= 1 && target->attributes.link_count() <= 1) {
     run_.record_action(SyncAction::kKeep, name.make_target_path().path);

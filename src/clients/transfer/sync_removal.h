@@ -21,6 +21,10 @@ class SyncRemover {
   Status remove_temporary_file(const SyncName& name);
   // For a `target` of another type than `source`, which is about to replace it.
   Status check_replacement(const SyncName& name, const TreeEntry& source, const TreeEntry& target);
+  // For a `target` that is a symlink or a special file, which the source's `symlink` is about to replace.
+  Status check_symlink_update(const SyncName& name, const TreeEntry& symlink, const TreeEntry& target) {
+    return symlinks_.check_symlink_loop(name, symlink, target);
+  }
   // Stops at the first error.
   Status remove_tree(const SyncName& name, const TreeEntry& entry);
 

@@ -1,7 +1,6 @@
 #include "transfer/sync_symlink_guard.h"
 
 #include <algorithm>
-#include <array>
 
 namespace hlfs {
 namespace {
@@ -32,6 +31,41 @@ Status SymlinkGuard::check_removal(const SyncVisit& visit, uint64_t parent_inode
                       found->second);
   }
   return {};
+}
+
+Status SymlinkGuard::check_symlink_loop(const SyncName& name, const TreeEntry& symlink, const TreeEntry& target) {
+  HLFS_TRY_ASSIGN(const bool is_loop, leads_through_target(name, symlink, target));
+  if (!is_loop) return {};
+  return make_error(ErrorCode::kBusy, "the target is not replaced, because a symlink of the source leads to it: {}",
+                    name.make_paths().source);
+}
+
+Result<bool> SymlinkGuard::leads_through_target(const SyncName& name, const TreeEntry& symlink,
+                                                const TreeEntry& target) {
+  std::string path = name.make_paths().source;
+  std::string text = symlink.attributes.symlink_target();
+  // A relative symlink of the cluster can lead to the target only if that is on a mount.
+  for (int count = 0; !run_.source.is_local() && !text.starts_with('/'); ++count) {
+    if (run_.source_cluster != run_.target_cluster || count == kMaximumFinalSymlinkCount) return false;
+    path = get_parent_prefix(path).append(text);
+    const Result<TreeEntry> entry = run_.source.get_entry(path, FinalSymlink::kNoFollow);
+    if (!entry) return is_permanent(entry.error().code) ? Result<bool>(false) : Failure(entry.error());
+    if (run_.source.get_inode_number(*entry) == run_.target.get_inode_number(target)) return true;
+    if (!is_symlink(entry->attributes)) return false;
+    text = entry->attributes.symlink_target();
+  }
+  LocalPathResolver resolver(local_tree_);  // `resolver_` must not cache a symlink that the sync may still replace.
+  const PathResolution resolution = resolver.resolve_symlink(name.parent->source.path, text);
+  if (resolution.is_dangling()) return false;
+  if (resolution.error_number != 0 && resolution.error_number != EACCES) {
+    return make_error(ErrorCode::kBusy,
+                      "the target is not replaced, because the source's symlink cannot be resolved: {}",
+                      std::generic_category().message(resolution.error_number));
+  }
+  return std::ranges::any_of(resolution.entries, [&](const ResolvedEntry* entry) {
+    return entry->parent != nullptr && entry->parent->inode_number == name.parent->target_inode_number &&
+           is_on_target_file_system(*entry->parent) && get_last_name(entry->path) == name.name;
+  });
 }
 
 bool SymlinkGuard::is_resolvable(const std::string& path, const std::string& text) {
@@ -164,8 +198,7 @@ Status SymlinkGuard::protect_cluster_referent(const std::string& path, const std
 
 Status SymlinkGuard::protect_local_referent(const PathResolution& resolution, const std::string& origin) {
   if (const int error_number = resolution.error_number) {
-    constexpr std::array kDanglingErrors = {ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG};
-    if (std::ranges::count(kDanglingErrors, error_number) > 0) return {};
+    if (resolution.is_dangling()) return {};
     // Any directory that the caller may not search can contain a mount of the target's cluster.
     if (error_number == EACCES && run_.target_cluster.empty() && !resolution.entries.empty() &&
         !find_path_in_target(*resolution.entries.back())) {

@@ -16,6 +16,8 @@ class SymlinkGuard {
   // Fails if the target's `entry`, which is at or below a name of `visit`, must stay. The first call scans the source.
   Status check_removal(const SyncVisit& visit, uint64_t parent_inode_number, const std::string& path,
                        const TreeEntry& entry);
+  // Fails if the source's `symlink` leads through `target`, which it would replace, and so would lead to itself.
+  Status check_symlink_loop(const SyncName& name, const TreeEntry& symlink, const TreeEntry& target);
   // Whether the source's symlink `path` leads to a file.
   bool is_resolvable(const std::string& path, const std::string& text);
 
@@ -31,6 +33,7 @@ class SymlinkGuard {
 
   bool is_stopped() const { return has_failed_ || run_.is_aborted || run_.progress.is_canceled; }
   void record_failure(const Failure& failure);
+  Result<bool> leads_through_target(const SyncName& name, const TreeEntry& symlink, const TreeEntry& target);
   void scan_source();
   Status list_target_ancestors();
   void add_symlink_jobs(const ScanScope& scope, const TreeDirectory& directory,

@@ -56,6 +56,39 @@ def test_sync_keeps_the_file_behind_a_symlink_of_its_source(sync, name, link_nam
     assert not (sync.target / "sparse").exists()
 
 
+@pytest.mark.parametrize("options", [[], ["--delete"]])
+@pytest.mark.parametrize("name", ["latest", "fifo"])
+def test_sync_does_not_replace_a_target_with_a_symlink_to_itself(sync, name, options):  # noqa: F811
+    sync.run()
+    shutil.rmtree(sync.source / "runs")
+    (sync.source / name).unlink()
+    (sync.source / name).symlink_to(sync.target / name)
+    expected_inode_number = (sync.source / name).stat().st_ino
+    result = sync.run(*options, check=False)
+    assert (result.returncode, "a symlink of the source leads to it" in result.stderr) == (1, True)
+    assert (sync.source / name).stat().st_ino == expected_inode_number
+
+
+def test_export_to_a_mount_does_not_replace_a_target_with_a_relative_symlink_to_itself(mounted_cluster, directories):
+    root = directories[0]
+    for name in ("source", "target"):
+        (root / name).mkdir()
+    (root / "target/genome").write_text("only copy")
+    (root / "target/latest").symlink_to("genome")
+    (root / "source/latest").symlink_to("../target/latest")
+    result = mounted_cluster.run("sync", "--delete", f"hlfs:/{root.name}/source", root / "target", check=False)
+    assert (result.returncode, (root / "source/latest").read_text()) == (1, "only copy")
+
+
+def test_sync_updates_a_symlink_to_which_another_one_leads(sync):  # noqa: F811
+    (sync.source / "current").symlink_to(sync.target / "latest")
+    sync.run()
+    (sync.source / "latest").unlink()
+    (sync.source / "latest").symlink_to(sync.target / "references")
+    sync.run("--delete")
+    sync.check_trees()
+
+
 def test_import_deletes_nothing_if_a_symlink_leads_to_a_failed_mount(start_cluster, tmp_path):
     cluster = start_cluster(1, 1)
     cluster.run("mkdir", "-p", "/archive/runs")
@@ -134,6 +167,23 @@ def test_sync_keeps_the_file_behind_a_symlink_that_it_may_not_follow(mounted_clu
     result = run_without_file_capabilities(command.get_command("--delete"))
     assert (result.returncode, "cannot be resolved: Permission denied" in result.stderr) == (1, True)
     assert (command.source / "migrated").read_text() == "only copy"
+
+
+def test_import_deletes_below_an_unsearchable_ancestor(mounted_cluster, directories, tmp_path, monkeypatch):
+    working_directory = tmp_path / "private/work/tree"
+    working_directory.mkdir(parents=True)
+    os.chown(tmp_path / "private", 2000, 2000)
+    (tmp_path / "private").chmod(0o700)
+    monkeypatch.chdir(working_directory)
+    importer = Sync(mounted_cluster, working_directory, directories[0], is_import=True)
+    importer.operands[0] = "."
+    importer.target.mkdir()
+    for name in ("genome", "extra"):
+        (importer.target / name).touch()
+    os.symlink(importer.target / "genome", "../link")
+    os.symlink("../link", "migrated")
+    assert run_without_file_capabilities(importer.get_command("--delete")).returncode == 1
+    assert sorted(os.listdir(importer.target)) == ["genome", "migrated"]
 
 
 def test_export_deletes_beside_a_symlink_into_a_private_directory_elsewhere(mounted_cluster, directories, tmp_path):
