@@ -347,7 +347,7 @@ void FileSynchronizer::keep_candidate(const LinkCandidate& candidate) {
 // Renews the target's change time, so that later syncs need not compare the content again.
 Status FileSynchronizer::record_comparison(const LinkCandidate& candidate) {
   const SyncName& name = candidate.names.front();
-  HLFS_TRY_ASSIGN(const TreeEntry source, get_child_entry(run_.source, name.parent->source, name.name));
+  HLFS_TRY_ASSIGN(const TreeEntry source, get_current_source(name));
   if (source.attributes.change_time() != candidate.compared_change_time) return {};
   HLFS_TRY_ASSIGN(const TreeEntry target, get_child_entry(run_.target, name.parent->target, name.name));
   const Status status = run_.target.set_file_metadata(name.make_target_path(), candidate.identity.value(),
@@ -361,6 +361,16 @@ Result<OpenEntry> FileSynchronizer::open_source_file(const SyncName& name) {
   HLFS_TRY_ASSIGN(OpenEntry source, run_.source.open_child(name.parent->source, name.name, FinalSymlink::kNoFollow));
   if (is_directory(source.attributes)) return make_error(ErrorCode::kBusy, "the source changed its type");
   return source;
+}
+
+// Returns the file that the next sync would find. A directory's handle follows its rename, whose time can then be
+// earlier than the change time of a copy. An import does not depend on that time; see resolve_directory_origin.
+Result<TreeEntry> FileSynchronizer::get_current_source(const SyncName& name) {
+  if (!run_.source.is_local()) {
+    Result<TreeEntry> entry = run_.source.get_entry(name.make_paths().source, FinalSymlink::kNoFollow);
+    if (entry || !is_permanent(entry.error().code)) return entry;
+  }
+  return get_child_entry(run_.source, name.parent->source, name.name);
 }
 
 // Afterwards, each change of `source` gives it another change time.
@@ -396,7 +406,7 @@ Status FileSynchronizer::copy_file(const SyncName& name, const OpenEntry& source
 }
 
 Status FileSynchronizer::check_copied_source(const SyncName& name, const TreeEntry& source) {
-  HLFS_TRY_ASSIGN(const TreeEntry later, get_child_entry(run_.source, name.parent->source, name.name));
+  HLFS_TRY_ASSIGN(const TreeEntry later, get_current_source(name));
   if (!seems_unchanged(source.attributes, later.attributes)) {
     run_.has_source_changed = true;
     return {};
@@ -406,7 +416,10 @@ Status FileSynchronizer::check_copied_source(const SyncName& name, const TreeEnt
     return {};
   }
   // The copy's change time is later than this change, so no other sync would notice it. Usually it is a new hard link.
-  HLFS_TRY_ASSIGN(const OpenEntry current, open_source_file(name));
+  HLFS_TRY_ASSIGN(const OpenEntry current,
+                  run_.source.is_local() || later.get_identity() == source.get_identity()
+                      ? open_source_file(name)
+                      : run_.source.open_entry(name.make_paths().source, FinalSymlink::kNoFollow));
   HLFS_TRY_ASSIGN(const OpenEntry copy,
                   run_.target.open_child(name.parent->target, name.name, FinalSymlink::kNoFollow));
   if (current.file && copy.file && seems_unchanged(current.attributes, copy.attributes)) {

@@ -39,6 +39,7 @@ class FileSynchronizer {
   Status record_comparison(const LinkCandidate& candidate);
 
   Result<OpenEntry> open_source_file(const SyncName& name);
+  Result<TreeEntry> get_current_source(const SyncName& name);
   void wait_for_distinct_times(const TreeEntry& source);
   // `linked_source` is a source file that has a copy.
   Status copy_name(const SyncName& name, const std::optional<FileIdentity>& replaced,

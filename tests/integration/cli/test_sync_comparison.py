@@ -11,6 +11,7 @@ from known_issues import expect_failure
 from local_cluster import wait_until
 from loop_disk import LoopDisk
 from test_sync import MIB, Sync, describe_tree, sync  # noqa: F401
+from test_sync_removals import create_output_files, mount_directory, pause_sync  # noqa: F401
 
 
 def replace_with_copy(path):
@@ -206,6 +207,62 @@ def test_import_notices_exchanged_directories_that_another_program_has_copied(mo
     (importer.source / "first/log").touch()
     importer.run()
     importer.check_trees()
+
+
+def test_repetition_notices_directories_that_were_exchanged_during_a_sync(sync):  # noqa: F811
+    create_similar_directories(sync.source)
+    create_output_files(sync.source / "first/nested/0")
+    for name in ("first", "other"):
+        create_similar_directories(sync.source / name / "nested/later")
+    checksum = "first/nested/later/first/nested/checksum"
+    os.rename(sync.source / "other/nested/checksum", sync.source / "other/nested/later/first/nested/checksum")
+    with pause_sync(sync, sync.target / "first/nested/0" / f"{0:0>250}") as outcome:
+        exchange_names(sync.source / "first", sync.source / "other")
+    assert outcome[0] == 1
+    sync.run()
+    assert (sync.target / checksum).read_text() == "other"
+
+
+def test_export_of_a_later_snapshot_notices_exchanged_directories(mounted_cluster, directories, tmp_path):
+    export = Sync(mounted_cluster, tmp_path, directories[0], is_import=False)
+    create_similar_directories(export.source)
+    mounted_cluster.run("snapshot", "create", "before-exchange")
+    exchange_names(export.source / "first", export.source / "other")
+    mounted_cluster.run("snapshot", "create", "after-exchange")
+    wait_until(lambda: time.time_ns() > (export.source / "other").stat().st_ctime_ns + 10**8)
+    for name in ("before-exchange", "after-exchange"):
+        export.run("--snapshot", name)
+    content = (export.target / "first/nested/checksum").read_text()
+    export.run("--snapshot", "after-exchange", "--verify")
+    export.check_trees()
+    with expect_failure("export-of-later-snapshot-misses-replacement"):
+        assert content == "other"
+
+
+def test_import_notices_another_source_with_equal_inode_numbers(mounted_cluster, directories, tmp_path,
+                                                                mount_directory):  # noqa: F811
+    for name in ("first", "other"):
+        mount_directory("-t", "tmpfs", "none", tmp_path / name / "tree")
+        path = tmp_path / name / "tree/checksum"
+        path.write_text(name)
+        os.utime(path, ns=(0, 10**18 + 1))
+        wait_until(lambda: time.time_ns() > path.stat().st_ctime_ns + 10**8)
+    assert (tmp_path / "first/tree").stat().st_ino == (tmp_path / "other/tree").stat().st_ino
+    for name in ("first", "other"):
+        Sync(mounted_cluster, tmp_path / name, directories[0], is_import=True).run()
+    assert (directories[0] / "tree/checksum").read_text() == "other"
+
+
+def test_alternating_imports_compare_no_file_in_their_own_directories(mounted_cluster, directories, tmp_path):
+    importers = [Sync(mounted_cluster, tmp_path / name, directories[0], is_import=True) for name in "ab"]
+    for index, importer in enumerate(importers):
+        create_similar_directories(importer.source / str(index))
+        importer.run()
+    copy = importers[0].target / "0/first/nested/checksum"
+    change_time = copy.stat().st_ctime_ns
+    for importer in importers:
+        importer.run()
+    assert copy.stat().st_ctime_ns == change_time
 
 
 def test_sync_compares_no_file_below_directories_with_new_entries(sync):  # noqa: F811
