@@ -14,4 +14,7 @@ A backup has a lower sequence, and a recovery empties the list.
 
 **Cost.** Up to one synced write of a witness file for each replica of a new log that gets a leader, from the witness's thread.
 
+**Remainder.** A tester model saw the integration test fail in 1 of 3 runs. The third member was leading and excluded one of the killed servers, so both empty directories caught up in
+that shard. Both real ones are then outdated there, like two lost disks. The manual now has them return one at a time, and the test stops all servers at once, so that no leader excludes one.
+
 **Test.** `EmptyStartTest`; `test_incomplete_copies.py::test_directories_return_after_an_empty_start_beside_a_serving_cluster`.

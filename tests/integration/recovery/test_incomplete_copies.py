@@ -1,5 +1,6 @@
 """`hlfs cluster restore` keeps the newest state whose content exists, and needs consent for any older loss."""
 import shutil
+import signal
 
 import pytest
 
@@ -179,11 +180,14 @@ def test_directories_return_after_an_empty_start_beside_a_serving_cluster(machin
 
     machines.create_cluster(0, 1, 2, 3)
     contents = machines.write_files("/data")
-    machines.kill_machines(1, 2)
+    # A leader that excluded one of the two servers would let both empty directories catch up in its group.
+    for process in machines.processes.values():
+        process.send_signal(signal.SIGSTOP)
+    machines.kill_machines(0, 1, 2, 3)
     copy_machines(machines, 1, 2)
     for index in (1, 2):
         shutil.rmtree(machines.get_data_directory(index))
-    machines.start_machines(1, 2)
+    machines.start_machines(0, 1, 2, 3)
     wait_until(lambda: "SHARD_LOGS_LOST" in machines.get_problem_codes())
     wait_until(lambda: has_replaced_log(1) and has_replaced_log(2))
     machines.run("status", "--wait", 1, check=False)
