@@ -168,6 +168,27 @@ RunConfiguration generate_move_configuration(uint64_t seed) {
   return configuration;
 }
 
+RunConfiguration generate_precopy_configuration(uint64_t seed) {
+  RunConfiguration configuration = generate_configuration(seed);
+  SimulatedClusterOptions& cluster = configuration.cluster;
+  cluster.server_count = 5;
+  cluster.shards_per_server = 1;
+  cluster.server.shard.inline_write_bytes = 1;
+  cluster.server.cluster.minimum_precopy_bytes = 0;
+  cluster.server.cluster.poll_interval = 200ms;
+  cluster.drive.background_latency = 100ms;
+  cluster.blob_drives.clear();
+  configuration.added_server_count = 5;
+  configuration.archive_file_count = 60;
+  configuration.duration = 8s;
+  configuration.step_delay_probability = 0.5;
+  configuration.maximum_step_delay = 2s;
+  std::erase_if(configuration.faults, [](Fault fault) {
+    return fault == Fault::kBlobDiskOutage || fault == Fault::kBlobDiskReplacement || fault == Fault::kShardAddition;
+  });
+  return configuration;
+}
+
 std::string describe_configuration(const RunConfiguration& configuration) {
   const SimulatedClusterOptions& cluster = configuration.cluster;
   const ShardOptions& shard = cluster.server.shard;

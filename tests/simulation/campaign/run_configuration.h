@@ -72,6 +72,8 @@ struct RunConfiguration {
 RunConfiguration generate_configuration(uint64_t seed);
 // Returns the configuration of a seed's second run, in which five voters have blobs and their moves take seconds.
 RunConfiguration generate_move_configuration(uint64_t seed);
+// Returns that of a second run in which a growth precopies for seconds.
+RunConfiguration generate_precopy_configuration(uint64_t seed);
 std::string describe_configuration(const RunConfiguration& configuration);
 
 }  // namespace hlfs

@@ -16,6 +16,7 @@ namespace {
 
 // Coprime with the divisors that select snapshots, restores and the delegated file.
 constexpr uint64_t kSeedsPerMoveRun = 5;
+constexpr uint64_t kSeedsPerPrecopyRun = 4 * kSeedsPerMoveRun;
 
 class SeedRun {
  public:
@@ -176,9 +177,14 @@ class SeedRun {
 
 SeedResult run_seed(uint64_t seed) {
   SeedResult result = SeedRun(generate_configuration(seed)).run_phases();
-  if (!result.status || seed % kSeedsPerMoveRun != 0) return result;
-  SeedResult move_result = SeedRun(generate_move_configuration(seed)).run_phases();
-  if (!move_result.status) move_result.status.error().message.insert(0, "in the run with slow moves: ");
+  const bool has_precopy_run = seed % kSeedsPerPrecopyRun == 2;
+  if (!result.status || (seed % kSeedsPerMoveRun != 0 && !has_precopy_run)) return result;
+  SeedResult move_result =
+      SeedRun(has_precopy_run ? generate_precopy_configuration(seed) : generate_move_configuration(seed)).run_phases();
+  if (!move_result.status) {
+    move_result.status.error().message.insert(
+        0, fmt::format("in the run with {}: ", has_precopy_run ? "a slow precopy" : "slow moves"));
+  }
   move_result.trace_hash ^= result.trace_hash;
   move_result.event_count += result.event_count;
   move_result.simulated_time += result.simulated_time;
