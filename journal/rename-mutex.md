@@ -46,8 +46,10 @@ so a create takes as long as in the overloaded cluster. The times are those of t
 
 | | Completed per second | Create | File between directories | Directory |
 |---|---|---|---|---|
-| Before | 667 | 66 / 193 | 705 / 2,228 | 795 / 2,195 |
-| After | 792 | 57 / 133 | 73 / 295 | 125 / 299 |
+| Before | 667, 795, 793 | 66 / 193, 67 / 176, 60 / 170 | 705 / 2,228, 365 / 852, 158 / 655 | 795 / 2,195, 434 / 991, 197 / 590 |
+| After | 792, 781, 787 | 57 / 133, 65 / 162, 64 / 168 | 73 / 295, 96 / 303, 95 / 397 | 125 / 299, 158 / 422, 160 / 471 |
+
+The builds alternated, in runs of 15 to 20 s at a load average of 120 to 190. The p99 of a file's rename was 3.9 to 11.6 times a create's, and is now 1.9 to 2.4 times; a directory's is 2.2 to 2.8 times.
 
 ## What remains
 

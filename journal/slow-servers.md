@@ -88,3 +88,16 @@ The first version required consecutive windows, and stopped its timer after one 
 **Routers learn it from others.** The slow server is the worst source of that news, so it tells the other voters of its groups, and they add it to their attestations and latency reports. Those
 are not forwarded, so a report ends 6 s after the last announcement. A new cluster map for each change was rejected as above. Probing all of the server's shards at once was rejected without being built: every client
 would cause a round of heartbeats for each shard, also for those that it never uses.
+
+The workflow benchmark ran on two mounts at 120 calls per second each, and six servers on four processors, with a round trip of 2 ms. One server was stopped for 56% of the time, for 14 s.
+The builds alternated, at a load average of 180, which sets the healthy p99. Latencies count from the scheduled start.
+
+| Mean stall | Build | Slow after, s | Mutation p99 before the fault, ms | From 2 s into it | Over all of it | Interrupted requests of servers |
+|---|---|---|---|---|---|---|
+| 56 ms | Before | Never | 48 | 95 | 94 | 0 |
+| | After | 1.3 | 80 | 75 | 92 | 0 |
+| 280 ms | Before | 6.3, 5.5 | 49, 63 | 328, 248 | 348, 295 | 3, 6 |
+| | After | 2.7, 1.5 | 87, 139 | 117, 135 | 397, 340 | 0, 0 |
+
+The p99 over the whole fault does not improve, because the first 1.5 s hold over 1% of so short a run's calls. In the simulator, the last shard has left after 1.4 and 1.6 s, and the mutations' p99 is then 14.7 ms against 12.9.
+Stalls that average under about 30 ms stay below the limit at this share. The detection, the bypass and the choice of followers and witnesses were not timed separately.
