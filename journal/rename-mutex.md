@@ -31,6 +31,7 @@ and any `GETATTR` discards the results. So they were read during the call that u
 | This mount has got an entry for the target during the wait | Drop that entry, or report `EEXIST` for names that never existed together |
 | The source's entry has another file, or none while the file has a node | Move or duplicate an entry that this mount has renamed |
 | This mount has reported newer attributes of the source | Store the older ones |
+| A parent or the renamed directory has lost its lease, or has another mode or owner | Combine the earlier source with the later permission |
 | The call is the repetition after `ESTALE` | Not repeat it again, so its lookups must be recent |
 
 | Rejected without being built | Why |

@@ -579,6 +579,15 @@ TEST_F(RenameMutexTest, SourceIsLookedUpAgainIfTheTargetHasAppeared) {
   EXPECT_EQ(resolve_name(source).node_id, 0);
 }
 
+// The kernel would fail with EACCES, although the source no longer existed when the permission was withdrawn.
+TEST_F(RenameMutexTest, SourceIsLookedUpAgainIfAParentHasOtherPermissions) {
+  const EntryName name = get_entry_name(kSource);
+  const auto [source, target] = begin_rename(kSource, kTarget);
+  ASSERT_OK(cluster_.run_task(other_.unlink(name)));
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(name.directory_id, {.mode = 0555})));
+  EXPECT_EQ(resolve_name(source).node_id, 0);
+}
+
 // The first rename ends in the kernel before its lookups, as with EXDEV.
 TEST_F(RenameMutexTest, LookupsDoNotAnswerALaterCall) {
   const auto [source, target] = begin_rename(kSource, kTarget);

@@ -1,5 +1,6 @@
 #include "fuse/names/rename_operands.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/event_counter.h"
@@ -35,21 +36,31 @@ Task<bool> RenameOperands::send_lookups(LeaseUse& use) {
   if (has_error(source, ErrorCode::kLeaseUnconfirmed) || !co_await client_.confirm_leases(use)) co_return false;
   source_.result = std::move(source);
   if (!*source_.result) co_return true;
+  const FileId source_id = is_directory(**source_.result) ? get_file_id(**source_.result) : FileId();
+  for (const FileId directory_id : {source_.name.directory_id, target_.name.directory_id, source_id}) {
+    if (const auto lease = client_.find_lease(directory_id, client_.get_runtime().get_time()))
+      checked_directories_.emplace_back(EntryName(), lease->attributes);
+  }
   renewal_.spawn(renew_leases());
   co_await target_lookup.wait_until_empty();
   if (target && !*target) target_.result = std::move(target);
   co_return true;
 }
 
-// vfs_rename checks the write permission of both parents and of a renamed directory, with the mutex held.
 Task<> RenameOperands::renew_leases() {
-  const FileId source_id = is_directory(**source_.result) ? get_file_id(**source_.result) : FileId();
   for (Duration elapsed{}; elapsed < kMaximumRenewalDuration; elapsed += kLeaseUseInterval) {
     co_await sleep_for(client_.get_runtime(), kLeaseUseInterval);
     LeaseUse ignored_use;
-    for (const FileId directory_id : {source_.name.directory_id, target_.name.directory_id, source_id})
-      client_.use_lease(directory_id, ignored_use);
+    for (const PathStep& directory : checked_directories_) client_.use_lease(directory.directory_id, ignored_use);
   }
+}
+
+// Otherwise the kernel could report an error that combines earlier operands with later permissions.
+bool RenameOperands::has_same_permissions() const {
+  return std::ranges::all_of(checked_directories_, [this](const PathStep& directory) {
+    const auto lease = client_.find_lease(directory.directory_id, client_.get_runtime().get_time());
+    return lease && directory.matches(lease->attributes);
+  });
 }
 
 NodeId RenameOperands::find_entry_id(const Operand& operand) const {
@@ -61,6 +72,7 @@ NodeId RenameOperands::find_entry_id(const Operand& operand) const {
 bool RenameOperands::is_source_current(const Result<Attributes>& file) const {
   const Node* node = nodes_.find_entry(source_.parent_id, source_.name.name);
   if (!file) return node == nullptr || !has_error(file, ErrorCode::kNotFound);
+  if (!has_same_permissions()) return false;
   // should_hide_rename_target() assumes that an entry of the target precedes the source's lookup.
   if (const NodeId entry_id = find_entry_id(target_); entry_id != 0 && entry_id != target_entry_id_) return false;
   if (node == nullptr) return nodes_.find_nodes(get_file_id(*file)).empty();

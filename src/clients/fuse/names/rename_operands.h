@@ -7,8 +7,10 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "client/client.h"
+#include "fuse/names/path_step.h"
 #include "fuse/nodes/node_table.h"
 
 namespace hlfs {
@@ -35,6 +37,7 @@ class RenameOperands {
 
   NodeId find_entry_id(const Operand& operand) const;
   bool is_source_current(const Result<Attributes>& file) const;
+  bool has_same_permissions() const;
   Task<> renew_leases();
 
   Client& client_;
@@ -43,6 +46,8 @@ class RenameOperands {
   Operand target_;  // Its result is an error, because the kernel compares an existing target with the source.
   NodeId target_entry_id_ = 0;  // Before the lookups.
   uint64_t removal_count_ = 0;  // The same.
+  // The leases of both parents and of a renamed directory, whose write permission vfs_rename checks under the mutex.
+  std::vector<PathStep> checked_directories_;
   TaskScope renewal_;
 };
 
