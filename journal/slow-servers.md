@@ -84,6 +84,7 @@ two windows are normal again, so an idle server has no further wakeups. A window
 | The status needs the former five of six seconds | A starvation of one second is no problem for an operator |
 
 The first version required consecutive windows, and stopped its timer after one normal window. With stalls of 280 ms, a window often lay between two of them, and the transfer came after 5.4 s. One normal window is now tolerated.
+It also counted the timer's delay in the five of six seconds. One stall then filled two of those windows, so stalls of all servers every 2 s moved leaderships (`StallOfAllServersDeposesNoLeader`).
 
 **Routers learn it from others.** The slow server is the worst source of that news, so it tells the other voters of its groups, and they add it to their attestations and latency reports. Those
 are not forwarded, so a report ends 6 s after the last announcement. A new cluster map for each change was rejected as above. Probing all of the server's shards at once was rejected without being built: every client

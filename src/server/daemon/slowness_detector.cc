@@ -77,7 +77,9 @@ void SlownessDetector::add_window(const proto::ServerLatencies& own, std::span<c
       own.reply_ns(), median.reply_ns(), activity.is_importing || activity.is_busy ? kLoadedMargin : kReplyMargin);
   const double sync_ratio =
       compute_limit_ratio(own.sync_ns(), median.sync_ns(), activity.is_importing ? kLoadedMargin : kSyncMargin);
-  const double wakeup_ratio = compute_limit_ratio(own.wakeup_ns(), median.wakeup_ns(), get_wakeup_margin(activity));
+  // It only prolongs the state. One stall raises it in this window and the reply latency in the next.
+  const double wakeup_ratio =
+      is_slow_ ? compute_limit_ratio(own.wakeup_ns(), median.wakeup_ns(), get_wakeup_margin(activity)) : 0;
   const double ratio = std::max({reply_ratio, sync_ratio, wakeup_ratio});
   (outlier_windows_ <<= 1).set(0, ratio > 1);
   (elevated_windows_ <<= 1).set(0, ratio > 0.5);
