@@ -83,7 +83,8 @@ class CheckedLoad:
     def start_rebalance(self, change_cluster):
         """Calls `change_cluster`, and returns at the instant at which 5% of all files are being moved."""
         def count_moving_files():
-            outputs = (self.cluster.run("metrics", server["id"]).stdout for server in servers)
+            """Omits the servers that do not answer within the command's 2 s, so the result is a lower bound."""
+            outputs = (self.cluster.run("metrics", server["id"], check=False).stdout for server in servers)
             return sum(int(count) for output in outputs for count in re.findall(r'"copying"} (\d+)', output))
 
         # Without foreground load the movers reach their full concurrency, and the limit holds them in mid-copy.
