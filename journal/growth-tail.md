@@ -87,3 +87,41 @@ took most of the moves' 37 s. The cost is the copies of files that are deleted b
 - **A fair transit limit.** The destination with the fewest bytes in transit was next, and the scan ran 512 blocks ahead. The guess was that a slow destination's requests block the others, and on 160 machines healthy
   servers were indeed up to half idle. But the slowest server determines the end either way: 1.1 s worse in one run, and 0.6 s better in the other.
 - **Claims without admission.** A move whose blobs are precopied skipped the destination's queue. The real transfers determine the end, and no run showed a gain of it alone.
+
+## On 160 machines
+
+One run each of `24c3b458` and `f0c36e30`, which also has other changes. Neither had a wrong answer.
+
+| | Before | After |
+|---|---|---|
+| Growth, s (its limit) | 187 (59) | 120 (52) |
+| Of that, after the publication, s | 47 | 19 |
+| `stage_rows` after the publication | 1.5-2 s in the earlier run | 6-10 ms |
+| `NotLeader` refusals per second | 15,000-20,000 in the earlier run | 1,400 |
+| `tail_time_share` | 0.31 in the earlier run | 0.32 |
+| Precopied bytes that no move claimed, GB | 1.4 in the earlier run | 2.7 |
+
+**The growth takes 2.3 times its limit, and the tail's share is unchanged.** The median new server received 75-98 MB/s until second 54, 28 from second 78 and 12 from second 84; the table came at second 101.
+Several of the last sources had gained leaderships from slow servers. A new leader repeats up to 5 s of its predecessor's scan after a start delay of up to 2.8 s, but that was not shown to be the cause.
+The moves then wait for the scheduler (`client_latency`), whose window counts batches that spend most of their time in the network.
+
+## A shared disk: not solved
+
+The scheduler admits a move, but not its blobs, and the disk's pacer always allows each server one chunk. The attempt gave that pacer a duty cycle: beside mutations, it fell to a fifth while a chunk took over 3 ms plus four
+times the lowest latency.
+
+The workflow benchmark grew 9 servers to 12 on one `hard_disk_mock` with 200 MB/s. Each row is one run, at a load average of 170 to 330 on 32 cores, which also delays that emulated device.
+
+| Pacer | Preload, MB | p99 of a sync, steady → growth, ms | Mutation p99 in the growth, s | MB/s per new server |
+|---|---|---|---|---|
+| Unchanged | 900 | 28 → 1,036 | 14.3 | 3.8 |
+| Delays of up to 50 ms | 900 | 24 → 873 | 13.2 | 4.8 |
+| Unchanged | 600 | 31 → 999 | A miss | 4.1 |
+| Delays of up to 500 ms, until 10 s after a mutation | 600 | 36 → 452 | 6.0 | 3.3 |
+| The same, down to a twentieth, from twice the lowest latency | 600 | 155 → 220 | 6.0 | 0.7 |
+
+Two more runs of the last two variants exceeded their timeout. Every variant that lowered the latency also lowered the rate, and none came near the steady state, so none was adopted. On the machine's real disk, six shared cores were the limit, and
+the first variant changed nothing (162 and 164 ms).
+
+The second row shows what else loads the device. Followers that were late got 155 substitute copies for 224 fetched blobs, and for 12 s the device mostly read, probably to verify the holders' copies before those were removed. The new servers' replicas also
+wrote 695 checkpoints. A move that waited for a late follower instead of writing a substitute would remove the first part.

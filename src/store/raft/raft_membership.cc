@@ -202,8 +202,7 @@ void RaftNode::promote_elector(const CandidateRole& candidate) {
 
 // Returns a member of the placement that should lead instead of this replica.
 std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
-  const bool avoids_leadership = is_slow_ || avoids_leadership_;
-  if (placement_.members.front() == self_ && !avoids_leadership) return std::nullopt;
+  if (placement_.members.front() == self_ && !is_slow_ && !avoids_leadership_) return std::nullopt;
   const std::optional<ServerId> successor = find_best_successor(now);
   if (!successor || !contains_id(placement_.members, *successor)) return std::nullopt;
   if (!contains_id(placement_.members, self_)) return successor;
@@ -213,8 +212,10 @@ std::optional<ServerId> RaftNode::choose_successor(Instant now) const {
   // A slow leader delays clients, and so transfers also to a follower that only avoids the leadership.
   const bool is_suitable =
       !progress.is_full && !(is_slow_ || has_more_blobs ? progress.is_slow : progress.avoids_leadership);
+  // A metadata member would return the leadership to a blob holder.
+  const bool may_yield = avoids_leadership_ && !is_metadata_member(*successor);
   const bool is_better =
-      is_suitable && (avoids_leadership || has_more_blobs || successor == placement_.members.front());
+      is_suitable && (is_slow_ || may_yield || has_more_blobs || successor == placement_.members.front());
   return is_better ? successor : std::nullopt;
 }
 
@@ -222,8 +223,9 @@ std::optional<ServerId> RaftNode::find_best_successor(Instant now) const {
   const auto get_rank = [this](ServerId follower) {
     const auto position = std::ranges::find(placement_.members, follower);
     const FollowerProgress& progress = get_progress(follower);
-    return std::tuple(position == placement_.members.end(), progress.is_full, progress.is_slow,
-                      progress.avoids_leadership, position);
+    const bool is_deprioritized = progress.avoids_leadership || contains_id(placement_.metadata_members, follower);
+    return std::tuple(position == placement_.members.end(), progress.is_full, progress.is_slow, is_deprioritized,
+                      position);
   };
   std::optional<ServerId> best;
   for (const auto& [follower, progress] : get_leader_role().followers) {

@@ -219,6 +219,32 @@ TEST(RaftMembershipTest, TruncationRestoresPreviousConfiguration) {
   EXPECT_THAT(group.get_node(0).get_status(group.now).voters(), ElementsAre(0, 1, 2));
 }
 
+TEST(RaftMembershipTest, AvoidedLeadershipMovesOnlyToABlobHolderThatAcceptsIt) {
+  ScriptedGroup group(5);
+  const std::vector members{ServerId{0}, ServerId{1}, ServerId{2}, ServerId{3}, ServerId{4}};
+  for (const ServerId id : members) group.get_node(id).set_placement(members, 1, 0, {ServerId{3}, ServerId{4}});
+  group.run_for(1s);
+  ASSERT_TRUE(group.get_node(0).is_metadata_member(ServerId{3}));
+  const Term term = group.get_node(0).get_term();
+  for (const uint32_t id : {1, 2}) group.get_node(id).set_avoids_leadership(true);
+  group.run_for(1s);
+  group.get_node(0).set_avoids_leadership(true);
+  group.run_for(2s);
+  EXPECT_EQ(group.get_node(0).get_term(), term);
+  // Only the metadata members are left as successors.
+  for (const uint32_t id : {1, 2}) group.get_node(id).set_slow(true);
+  group.run_for(2s);
+  EXPECT_EQ(group.get_node(0).get_term(), term);
+
+  group.get_node(2).set_slow(false);
+  group.get_node(2).set_avoids_leadership(false);
+  group.run_for(2s);
+  EXPECT_TRUE(group.get_node(2).is_leading());
+  group.get_node(0).set_avoids_leadership(false);
+  group.run_for(2s);
+  EXPECT_TRUE(group.get_node(0).is_leading());
+}
+
 TEST(RaftMembershipTest, LeaderIgnoresOlderPlacement) {
   ScriptedGroup group(3);
   group.get_node(0).set_placement({ServerId{1}, ServerId{0}, ServerId{2}}, 2);
