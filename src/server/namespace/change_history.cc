@@ -163,11 +163,12 @@ std::vector<proto::ChangedRange> list_changed_ranges(Batch& rows, const Inode& i
     for (const proto::ChangedRange& range : ranges) {
       if (range.end() <= begin || end <= range.begin()) continue;
       const Interval interval(range.begin(), range.end());
-      for (const Interval& part : remaining& interval) {
+      // The intersection operator would copy `remaining`.
+      for (auto [part, last] = remaining.equal_range(interval); part != last; ++part) {
         if (get_change_time(range) < time) break;
         proto::ChangedRange& change = changes.emplace_back(range);
-        change.set_begin(part.lower());
-        change.set_end(part.upper());
+        change.set_begin(std::max(part->lower(), range.begin()));
+        change.set_end(std::min(part->upper(), range.end()));
       }
       if (!range.is_approximate()) remaining -= interval;
     }

@@ -1,5 +1,7 @@
 #include "namespace/write_fence.h"
 
+#include <ranges>
+
 #include "common/event_counter.h"
 #include "namespace/change_history.h"
 #include "namespace/extents.h"
@@ -45,7 +47,9 @@ Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const pro
     const uint64_t begin = range.begin();
     const uint64_t end = range.end();
     if (range.client_id() == request.client_id()) continue;
-    if ((begin == offset ? selected.find_first() : selected.find_next(begin - offset - 1)) >= end - offset) continue;
+    // find_next() would scan beyond `end`, for each of the ranges that an earlier call has removed from the mask.
+    const auto is_selected = [&](size_t index) { return selected.test(index); };
+    if (std::ranges::none_of(std::views::iota(begin - offset, end - offset), is_selected)) continue;
     const bool is_certain = !range.is_approximate() && range.first_time() >= buffer_time;
     // After an outage of the cluster, all writers of interleaved records are late, but no delegation has expired.
     if (!is_certain && !may_be_overtaken) continue;

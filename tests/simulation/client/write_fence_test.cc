@@ -1,4 +1,6 @@
 // `first_` buffers writes as a mount does, and is cut off while `second_` changes the file.
+#include <ctime>
+
 #include "namespace/change_history.h"
 #include "simulation/client/client_fixture.h"
 
@@ -362,6 +364,34 @@ TEST_F(WriteFenceTest, LibraryWriteAfterAPauseWithStoppedClocksIsStored) {
   buffer_write(0, "3");
   EXPECT_OK(run_task(file_->flush()));
   EXPECT_EQ(read_file(), "3");
+}
+
+// Both durations are processor times of this process, so their ratio does not depend on the machine.
+TEST_F(WriteFenceTest, LateWriteCostsLessThanTheChangesThatSupersedeIt) {
+  constexpr size_t kRunBytes = 64;
+  constexpr size_t kWriteBytes = 32 * kRunBytes;
+  constexpr size_t kFileBytes = kTransferBlockBytes / 2;
+  ASSERT_OK(run_task(first_.write_file("/file", Buffer(std::string(kFileBytes, '.')))));
+  ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
+  ASSERT_OK_AND_ASSIGN(other_file_, run_task(second_.open_file("/file")));
+  ASSERT_OK(run_task(file_->write(0, Buffer(std::string(kFileBytes + 1, '1')))));
+  first_machine_.get_process().pause();
+  simulator_.run_for(20s);
+  const std::clock_t start_time = std::clock();
+  for (const size_t parity : {0, 1}) {
+    std::string byte_mask;
+    for (size_t index = 0; index < kWriteBytes / kRunBytes; ++index)
+      byte_mask.append(kRunBytes / 8, index % 2 == parity ? '\xff' : '\0');
+    for (size_t offset = 0; offset < kFileBytes; offset += kWriteBytes) {
+      ASSERT_OK(run_task(other_file_->write_masked(offset, Buffer(std::string(kWriteBytes, '2')), byte_mask)));
+      ASSERT_OK(run_task(other_file_->flush()));
+    }
+  }
+  const std::clock_t resume_time = std::clock();
+  first_machine_.get_process().resume();
+  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_LT(std::clock() - resume_time, resume_time - start_time);
+  EXPECT_TRUE(read_file() == std::string(kFileBytes, '2') + "1");
 }
 
 TEST_F(WriteFenceTest, ErrorOutlastsTheHandlesOfItsFile) {
