@@ -50,7 +50,7 @@ void merge_closest_neighbors(Ranges& ranges, Timestamp now) {
 
 // Once a client has changed a file, each change of another client is recorded, so it needs no delegation for that.
 bool needs_record(uint64_t client_id, const proto::Inode& inode) {
-  if (!inode.changed_ranges().empty() || inode.delegation_expiry_time() != 0) return true;
+  if (!inode.changed_ranges().empty() || inode.has_change_history() || inode.delegation_expiry_time() != 0) return true;
   if (inode.writer_id() != 0 && inode.writer_id() != client_id) return true;
   return std::ranges::any_of(inode.attributes().write_delegations(),
                              [=](const auto& delegation) { return delegation.client_id() != client_id; });

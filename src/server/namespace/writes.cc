@@ -58,8 +58,11 @@ void record_content_change(NamespaceShard& shard, Request& request, Inode& inode
   attributes.set_modify_time(compute_modify_time(shard.router.get_clock(), attributes, *time));
   inode.row.clear_modify_time_set_at();  // No explicit time remains for an earlier write to keep.
   inode.record_change(attributes.modify_time());
-  if (inode.row.writer_id() != request.message.client_id())
+  if (inode.row.writer_id() != request.message.client_id()) {
     inode.row.set_writer_base_version(attributes.data_version());
+    // An extension of the size records no range, but the former writer may have buffered writes.
+    if (inode.row.writer_id() != 0 && inode.row.changed_ranges().empty()) inode.row.mutable_change_history();
+  }
   inode.row.set_writer_id(request.message.client_id());
   attributes.set_data_version(std::max(attributes.data_version(), get_minimum_data_version(shard)) + 1);
   request.reply.add_produced_data_versions(attributes.data_version());

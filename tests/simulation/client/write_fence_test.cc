@@ -366,6 +366,19 @@ TEST_F(WriteFenceTest, LibraryWriteAfterAPauseWithStoppedClocksIsStored) {
   EXPECT_EQ(read_file(), "3");
 }
 
+TEST_F(WriteFenceTest, RetryThatPreallocatesKeepsItsOutput) {
+  ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file", {.must_create = true})));
+  buffer_write(0, "first");
+  first_machine_.get_process().pause();
+  simulator_.run_for(20s);
+  ASSERT_OK_AND_ASSIGN(other_file_, run_task(second_.open_file("/file")));
+  ASSERT_OK(run_task(second_.get_client().set_attributes(other_file_->get_file_id(), {.minimum_size = 5})));
+  commit_other_write(0, "retry");
+  first_machine_.get_process().resume();
+  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_EQ(read_file(), "retry");
+}
+
 // Both durations are processor times of this process, so their ratio does not depend on the machine.
 TEST_F(WriteFenceTest, LateWriteCostsLessThanTheChangesThatSupersedeIt) {
   constexpr size_t kRunBytes = 64;
