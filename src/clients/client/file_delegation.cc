@@ -83,7 +83,9 @@ Task<Timestamp> FileState::read_call_time(bool is_append) {
                          has_foreign_delegation(session_, attributes_, proto::DELEGATION_MODE_BUFFERING);
   // Otherwise only an open or a truncation can lead to a change that fences the write, and their recall closes the
   // connection of a paused holder. A write behind a late one gets the time of that one anyway.
-  const bool needs_probe = is_shared && !is_append && !has_writes();
+  // No recall reaches a library client.
+  const bool is_recallable = get_required_mode() != proto::DELEGATION_MODE_NONE;
+  const bool needs_probe = (!is_recallable || (is_shared && !is_append)) && !has_writes();
   PauseDetector& detector = session_.get_pause_detector();
   Task<> check = needs_probe ? detector.probe_for_pause() : detector.check_for_pause();
   co_await check;

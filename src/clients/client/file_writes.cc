@@ -34,8 +34,7 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
   const bool proves_time = requires_delegation && !is_mapped;
   HybridClock& clock = session_.get_router().get_clock();
   Timestamp call_time = clock.generate_timestamp();
-  const bool is_overwrite = offset && *offset < attributes_.size();
-  if (proves_time || (is_overwrite && !is_mapped)) call_time = co_await read_call_time(/*is_append=*/!offset);
+  if (proves_time || (!is_mapped && !has_writes())) call_time = co_await read_call_time(/*is_append=*/!offset);
   WriteFence fence = make_fence(call_time, is_mapped);
   const bool acquires_delegation = proves_time && delegation_.is_released;
   fence.lacks_delegation |= acquires_delegation || !requires_delegation;

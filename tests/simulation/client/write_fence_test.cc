@@ -366,6 +366,22 @@ TEST_F(WriteFenceTest, LibraryWriteAfterAPauseWithStoppedClocksIsStored) {
   EXPECT_EQ(read_file(), "3");
 }
 
+TEST_F(WriteFenceTest, FirstLibraryWriteAfterAPauseWithStoppedClocksNeedsNoIdleTime) {
+  ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file", {.must_create = true})));
+  for (const std::string operation : {"extension", "overwrite", "append"}) {
+    SCOPED_TRACE(operation);
+    ASSERT_OK(run_task(file_->truncate(operation == "overwrite" ? 1 : 0)));
+    first_machine_.get_process().pause(PauseMode::kStoppedClocks);
+    simulator_.run_for(20s);
+    ASSERT_OK(run_task(second_.write_file("/file", Buffer("2"))));
+    simulator_.run_for(1s);
+    first_machine_.get_process().resume();
+    EXPECT_OK(run_task(operation == "append" ? file_->append(Buffer("3")) : file_->write(0, Buffer("3"))));
+    EXPECT_OK(run_task(file_->flush()));
+    EXPECT_EQ(read_file(), operation == "append" ? "23" : "3");
+  }
+}
+
 TEST_F(WriteFenceTest, RetryThatPreallocatesKeepsItsOutput) {
   ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file", {.must_create = true})));
   buffer_write(0, "first");

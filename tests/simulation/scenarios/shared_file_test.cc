@@ -210,8 +210,8 @@ TEST_F(SharedFileScenario, TimedOutWriteIsRevokedBeforeItsRangeIsUnlocked) {
   ASSERT_OK(run_task(first_file_->change_lock({.owner = 1, .first_offset = 1 << 20})));
   ASSERT_OK(run_task(first_file_->change_lock({.last_offset = 99})));
   write_and_flush(*first_file_, std::string(100'000, '.'));
-  cluster_.get_network().isolate(first_machine_.get_process());
   ASSERT_OK(run_task(first_file_->write(0, Buffer(std::string(100'000, 's')))));
+  cluster_.get_network().isolate(first_machine_.get_process());
   EXPECT_ERROR(run_task(first_file_->flush()), ErrorCode::kOutcomeUnknown);
   cluster_.heal_faults();
   {
