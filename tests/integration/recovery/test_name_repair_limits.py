@@ -174,11 +174,14 @@ def test_lost_repeated_moves_are_repaired(servers):
 
 
 PAUSED_WRITER_SCRIPT = """
-import contextlib, os, signal, sys, hlfs
+import concurrent.futures, contextlib, os, signal, sys, hlfs
 client = hlfs.Client(sys.argv[1], timeout=5)
+for index in range(40):  # A client buffers only the writes that follow its first change of a file.
+    client.write_bytes(f"/final{index}", b"old!")
+os.kill(os.getpid(), signal.SIGSTOP)
 files = [client.open(f"/final{index}", "r+b").detach() for index in range(40)]
-for file in files:
-    file.write(b"new!")
+with concurrent.futures.ThreadPoolExecutor(len(files)) as executor:  # All must end within write_back_delay.
+    list(executor.map(lambda file: file.write(b"new!"), files))
 os.kill(os.getpid(), signal.SIGSTOP)
 for file in files:
     with contextlib.suppress(OSError):
@@ -195,12 +198,15 @@ def test_repair_discards_no_late_buffered_write(servers, loses_append):
         servers.run("rebalance", "pause")
         for index in range(40):
             client.rename(f"/scratch{index}", f"/final{index}")
+    writer = subprocess.Popen([sys.executable, "-B", "-c", PAUSED_WRITER_SCRIPT, servers.client_config], text=True,
+                              stdout=subprocess.PIPE, env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
+    servers.callback(writer.kill)
+    os.waitpid(writer.pid, os.WUNTRACED)
     with lose_operations(servers, read_report(servers)["misplaced_count"]) as client:
-        writer = subprocess.Popen([sys.executable, "-B", "-c", PAUSED_WRITER_SCRIPT, servers.client_config], text=True,
-                                  stdout=subprocess.PIPE, env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
-        servers.callback(writer.kill)
+        writer.send_signal(signal.SIGCONT)
         os.waitpid(writer.pid, os.WUNTRACED)
         for index in range(40):
+            assert client.read_bytes(f"/final{index}") == b"old!"
             client.chmod(f"/final{index}", 0o640)
             if loses_append:
                 with client.open(f"/final{index}", "ab") as file:
