@@ -424,6 +424,18 @@ TEST_F(RoundTripTest, LinkOfARemovedNameToItselfFails) {
   }
 }
 
+// The kernel may have discarded the lookup's reply, and holds the inode's lock during a correction.
+TEST_F(RoundTripTest, UnlinkCorrectsARaisedCountOnlyIfTheKernelsCanReachZero) {
+  const EntryName source = get_entry_name("/references/genome");
+  link("/references/genome", "/work/task/input");
+  for (const char* name : {"first", "second"})
+    ASSERT_OK(cluster_.run_task(other_.link(source, {source.directory_id, name})));
+  remove("/work/task/input");
+  EXPECT_TRUE(kernel_cache_.refreshed_node_ids.empty());
+  remove("/references/first");
+  EXPECT_EQ(kernel_cache_.refreshed_node_ids.size(), 1);
+}
+
 TEST_F(RoundTripTest, OnlyAStatWaitsForTheLinkOfASlowClient) {
   const EntryName source = get_entry_name("/references/genome");
   for (const int number : {SYS_newfstatat, SYS_fstat}) {

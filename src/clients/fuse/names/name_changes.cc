@@ -163,7 +163,7 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
       co_await mount_.sizes.prepare_assigning_reply(caller.thread_id, source, *file, /*is_truncation=*/false);
     }
     NodeEntry entry = mount_.add_entry(caller, parent, name, std::move(*file));
-    mount_.nodes.get_node(entry.node_id).may_have_lower_link_count = false;  // The kernel never discards this reply.
+    LinkCounts::record_stored_count(mount_.nodes.get_node(entry.node_id), entry.attributes);
     co_return entry;
   }
   const bool has_name_changed = has_error(file, ErrorCode::kUnexpectedFile) || is_missing(file);

@@ -29,6 +29,7 @@ Task<bool> refresh_node(KernelCache& kernel_cache, NodeAddress address) {
 ScopeGuard LinkCounts::register_removal(uint32_t thread_id, Node* node, NodeId parent_id, const std::string& name) {
   if (node == nullptr || node->is_directory()) return {};
   if (node->kernel_link_count != 0) --node->kernel_link_count;
+  if (node->minimum_link_count != 0) --node->minimum_link_count;
   removals_[node->id] = {++removal_count_, thread_id, parent_id, name};
   return ScopeGuard([this, node_id = node->id, removal_id = removal_count_] {
     const auto removal = removals_.find(node_id);
@@ -53,7 +54,7 @@ Task<> LinkCounts::correct_count(NodeId node_id, const Attributes& file) {
   if (node == nullptr || !may_reach_zero(*node) || (file.link_count() == 0 && !has_pending_link(node_id))) co_return;
   count_event<"fuse.link_count_corrected">();
   node->kernel_link_count = file.link_count();
-  node->may_have_lower_link_count = false;
+  record_stored_count(*node, file);
   NodeAddress address{.node_id = node_id, .searches_all_processes = true};
   // A mount that is not root's may reach the node only through the removed name. The kernel revalidates that entry
   // without the parent's lock, unless another lookup has dropped it.
@@ -109,29 +110,40 @@ bool LinkCounts::has_pending_removal(uint32_t thread_id, const Node& node) {
 }
 
 void LinkCounts::prepare_entry_reply(uint32_t thread_id, Node& node, Attributes& file) {
-  if (!has_pending_removal(thread_id, node)) {
+  const bool is_in_removal = has_pending_removal(thread_id, node);
+  lower_minimum_count(node, file);
+  if (!is_in_removal) {
     record_reported_count(node, file);
-    if (node.lookup_count == 1) node.may_have_lower_link_count = false;  // This reply creates the inode.
+    if (node.lookup_count == 1) record_stored_count(node, file);  // This reply creates the inode.
   } else if (!is_being_removed(node, node.parent_id, node.name.name)) {
     count_event<"fuse.removed_name_counted">();
-    file.set_link_count(get_hidden_count(node.id, file));
+    prepare_hidden_reply(node.id, file);
   }
 }
 
 void LinkCounts::prepare_stat_reply(uint32_t thread_id, Node& node, Attributes& file) {
-  if (!has_pending_removal(thread_id, node) && file.link_count() != 0) {
+  const bool is_in_removal = has_pending_removal(thread_id, node);
+  lower_minimum_count(node, file);
+  if (!is_in_removal && file.link_count() != 0) {
     record_reported_count(node, file);
   } else if (kernel_cache_.is_own_thread(thread_id)) {
-    file.set_link_count(get_hidden_count(node.id, file));
+    prepare_hidden_reply(node.id, file);
   } else {
     // A count of 0 would also fail the link of a name that was only replaced since its lookup.
     kernel_cache_.invalidate_attributes(node.id);
   }
 }
 
-uint32_t LinkCounts::get_hidden_count(NodeId node_id, const Attributes& file) const {
-  return std::max<uint32_t>(has_pending_link(node_id) ? 2 : 1,
-                            file.link_count() + (removals_.contains(node_id) ? 1 : 0));
+void LinkCounts::prepare_hidden_reply(NodeId node_id, Attributes& file) {
+  if (Node* node = nodes_.find_node(node_id)) lower_minimum_count(*node, file);
+  file.set_link_count(
+      std::max<uint32_t>(has_pending_link(node_id) ? 2 : 1, file.link_count() + (removals_.contains(node_id) ? 1 : 0)));
+}
+
+// The decrement of a pending removal may follow the reply.
+void LinkCounts::lower_minimum_count(Node& node, const Attributes& file) const {
+  const uint32_t count = file.link_count() - (file.link_count() != 0 && removals_.contains(node.id) ? 1 : 0);
+  node.minimum_link_count = std::min(node.minimum_link_count, count);
 }
 
 void LinkCounts::forget_removal(NodeId node_id, uint64_t removal_id) {

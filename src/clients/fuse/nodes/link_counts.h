@@ -23,7 +23,9 @@ class LinkCounts {
   ScopeGuard register_removal(uint32_t thread_id, Node* node, NodeId parent_id, const std::string& name);
 
   // During a removal: whether its decrement may leave the kernel's count at 0.
-  static bool may_reach_zero(const Node& node) { return node.kernel_link_count == 0 || node.may_have_lower_link_count; }
+  static bool may_reach_zero(const Node& node) {
+    return node.kernel_link_count == 0 || (node.may_have_lower_link_count && node.minimum_link_count == 0);
+  }
   // During a removal after which the node's file is `file`. If it has names, keeps the kernel's count above 0.
   Task<> correct_count(NodeId node_id, const Attributes& file);
   // Makes the count stay above 0 after the running removal, even of the last name, so that vfs_link sends its request.
@@ -43,8 +45,13 @@ class LinkCounts {
   // Both adjust a reply that is about to be sent. The name of the first one is `node.name`.
   void prepare_entry_reply(uint32_t thread_id, Node& node, Attributes& file);
   void prepare_stat_reply(uint32_t thread_id, Node& node, Attributes& file);
-  // Returns the count for any other reply, which no program sees.
-  uint32_t get_hidden_count(NodeId node_id, const Attributes& file) const;
+  // The same for any other reply, whose count no program sees.
+  void prepare_hidden_reply(NodeId node_id, Attributes& file);
+  // After the adjustment of a reply that the kernel never discards.
+  static void record_stored_count(Node& node, const Attributes& file) {
+    node.may_have_lower_link_count = false;
+    node.minimum_link_count = file.link_count();
+  }
 
  private:
   // A removal whose decrement the kernel may not have applied. The inode's lock allows one for each node.
@@ -58,6 +65,7 @@ class LinkCounts {
     bool is_correcting = false;
   };
 
+  void lower_minimum_count(Node& node, const Attributes& file) const;
   bool is_being_removed(const Node& node, NodeId parent_id, const std::string& name) const;
   const Node* find_node_in_removal(NodeId parent_id, const std::string& name) const;  // Null after the answer.
   // A request of the removing thread proves that its removal is over.

@@ -36,7 +36,7 @@ struct Node;
 // A name that the kernel may have in its cache. A lookup of it is then a revalidation.
 struct KernelEntry {
   using Hook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-  template <Hook KernelEntry::* member>
+  template <Hook KernelEntry::*member>
   using List = boost::intrusive::list<KernelEntry, boost::intrusive::member_hook<KernelEntry, Hook, member>,
                                       boost::intrusive::constant_time_size<false>>;
 
@@ -70,6 +70,7 @@ struct Node {
   NodeContentState content;
   uint32_t kernel_link_count = 1;                // Belongs to LinkCounts.
   bool may_have_lower_link_count = false;        // The kernel may have discarded a reply that raised it.
+  uint32_t minimum_link_count = 0;               // The kernel has at least this, whichever replies it has discarded.
   std::array<uint32_t, 4> reference_expiries{};  // Belongs to NodeReferences.
 
   // Directories only.

@@ -85,7 +85,7 @@ Task<Result<NodeEntry>> MountState::add_alias_entry(NodeId node_id) {
     if (node == nullptr) co_return make_error(ErrorCode::kNotFound);
   }
   if (is_regular_file(attributes)) attributes.set_size(node->content.size_bounds.get_expected_range().minimum);
-  attributes.set_link_count(link_counts.get_hidden_count(node_id, attributes));
+  link_counts.prepare_hidden_reply(node_id, attributes);
   kernel_cache.invalidate_attributes(node_id);
   ++node->lookup_count;
   co_return NodeEntry{node_id, std::move(attributes)};

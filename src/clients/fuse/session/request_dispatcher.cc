@@ -38,7 +38,7 @@ auto make_hidden_attribute_sender(NodeId node_id) {
   return [node_id](fuse_req_t request, Attributes& attributes) {
     MountState& mount = get_file_system(request).get_state();
     mount.nodes.get_node(node_id).permissions.record_reply(attributes);
-    attributes.set_link_count(mount.link_counts.get_hidden_count(node_id, attributes));
+    mount.link_counts.prepare_hidden_reply(node_id, attributes);
     send_attributes(request, attributes);
   };
 }
@@ -73,7 +73,7 @@ Task<Result<std::string>> read_directory(fuse_req_t request, DirectoryStream* st
     const size_t used_size = buffer.size();
     const size_t entry_size = fuse_add_direntry(request, nullptr, 0, entry.name.c_str(), nullptr, 0);
     if (used_size + entry_size > size) return false;
-    struct stat status{};
+    struct stat status {};
     status.st_ino = to_inode_number(entry.file_id);
     status.st_mode = get_type_bits(entry.type);
     buffer.resize(used_size + entry_size);
