@@ -47,9 +47,7 @@ const std::map<std::string, Task<> (*)(Side&)> kChanges{
      [](Side& side) { return discard_result(side.paths.rename(side.get_path("child"), side.get_path("new"))); }},
     // By id, because the wait for the job's lease of "child" would outlast the delay of the change.
     {"remove_inner",
-     [](Side& side) {
-       return discard_result(side.paths.get_client().remove_directory({side.child_id, "inner"}));
-     }},
+     [](Side& side) { return discard_result(side.paths.get_client().remove_directory({side.child_id, "inner"})); }},
     {"move_inner",
      [](Side& side) {
        return discard_result(side.paths.get_client().rename({side.child_id, "inner"}, {side.directory_id, "new"}));

@@ -36,7 +36,7 @@ struct Node;
 // A name that the kernel may have in its cache. A lookup of it is then a revalidation.
 struct KernelEntry {
   using Hook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-  template <Hook KernelEntry::*member>
+  template <Hook KernelEntry::* member>
   using List = boost::intrusive::list<KernelEntry, boost::intrusive::member_hook<KernelEntry, Hook, member>,
                                       boost::intrusive::constant_time_size<false>>;
 

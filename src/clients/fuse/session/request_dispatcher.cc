@@ -73,7 +73,7 @@ Task<Result<std::string>> read_directory(fuse_req_t request, DirectoryStream* st
     const size_t used_size = buffer.size();
     const size_t entry_size = fuse_add_direntry(request, nullptr, 0, entry.name.c_str(), nullptr, 0);
     if (used_size + entry_size > size) return false;
-    struct stat status {};
+    struct stat status{};
     status.st_ino = to_inode_number(entry.file_id);
     status.st_mode = get_type_bits(entry.type);
     buffer.resize(used_size + entry_size);
