@@ -101,7 +101,8 @@ Task<Status> LinkCountOrder::wait_until_may_reserve(FileId file_id, uint64_t cli
   return wait_for_events(file_id, [client_id](File& file) -> Notifier* {
     if (file.observers.empty()) return nullptr;
     for (auto change = file.changes.lower_bound(file.observers.rbegin()->first); change != file.changes.begin();) {
-      if ((--change)->second.client_id != client_id || !change->second.is_reservation) continue;
+      --change;
+      if (change->second.client_id != client_id || !change->second.is_reservation) continue;
       count_event<"link_count.reservation_waited">();
       return &change->second.ended;
     }
