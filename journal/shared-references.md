@@ -16,8 +16,8 @@ The confirmation now runs beside the prepares, unless an observer is running or 
 
 ## What the model found
 
-`test_link_count_model.py` checks all interleavings of three or four calls, one kill and one crash, for linearizability. A sweep of 2,500 random sets of three calls (7.8 million states) and 150 of four
-(8.3 million) has no violation. Each of these rules had seemed right:
+`test_link_count_model.py` checks all interleavings of three or four calls, one kill and one crash, for linearizability. A sweep of 2,500 random sets of three calls (8.9 million states) has no violation.
+Nor had 150 sets of four (8.3 million), before the confirmation ran beside the prepares and before the last correction below. Each of these rules had seemed right:
 
 | Rule | Counterexample |
 |---|---|
@@ -38,7 +38,43 @@ Not built: limiting a slow client's reservations to a share of the time. The p99
 
 ## Measurements
 
-With 120 simulated clients that send the requests of a mount, a round trip of 2 ms and one worker each, one file takes 6,600 links and as many unlinks per second, and 3,900 beside a `stat` for each link.
+**Simulator,** 120 clients that send the requests of a mount, a round trip of 2 ms and no CPU time (`SharedReferenceTest`). The starting commit was not simulated.
+
+| Load | Links per second, and as many unlinks | Longest change, in round trips |
+|---|---|---|
+| One worker per client | 6,600 | 4 |
+| The same, with a `stat` for each link | 3,900 | 6 |
+| Four workers, with a `stat` | 5,800 | 6 |
+
+With one notifier for each file, the last two rows had 80,000 waits for an older observer. With one for each change, a call waits at most once on average.
+Before the confirmation ran beside the prepares, the rows with a `stat` had 3,650 and 5,800.
+
+**Real mounts,** 40 of them and 5 servers on 4 saturated processors of a busy host, with a round trip of 20 ms through a TUN device. Links per second, in runs of 5 s that alternated.
+The processors limit all figures, so the target of 2,000 was not measured on real mounts.
+
+| Workers per mount | Before | After |
+|---|---|---|
+| 1 | 77, 80, 76 | 146, 102, 105 |
+| 1, with a `stat` | 67, 61, 68 | 104, 88, 82 |
+| 4, with a `stat` | 75, 77, 79 | 102, 96, 96 |
+| Lock waits in a run of the second row | 7,700 to 9,900 | 59 to 99 |
+
+An unlink took 55 to 90 ms more than a link, because the count had risen since the last reply, so the mount refreshed the kernel's count under the inode's lock.
+With a lower bound of that count it takes as long as a link. That change's own effect on the rate was within the noise: 140, 120 and 122 without it, in the round of the first figures above.
+
+**One mount of five with a delay of 200 ms,** one run of 30 s each. The other mounts' calls over 100 ms:
+
+| | Before, of 913 each | After, of 880 each |
+|---|---|---|
+| `link`, `unlink` | 68, 6 | 0, 0 |
+| `stat` | 5 | 76 |
+
+A worker now meets the reservation in its `stat` instead of its link, so a load with a `stat` for each link has as many slow calls as before.
+
+**160 machines,** one run of the main job each, without the lower bound. Lock waits fell from 17,700 to 64 per second, but a link in the growth only from 139 / 3,604 to 103 / 3,375 ms (p50 / p99).
+That load reads the references' attributes, and several clients are slow at any time. So an older observer is nearly always running: 1,960 requests per second waited for one, and the confirmation
+rarely runs beside the prepares. **The target for the main job's links is not met.** A change that succeeds needs that wait only before its decision, where it would overlap the prepares. That was not built,
+because a failed one must then repeat its checks.
 
 ## Options that were not built
 
