@@ -60,6 +60,22 @@ enters the mount is first tried at the previous path's depth: 6 system calls ins
 All together, in two alternating pairs of the run above on a tmpfs, at load averages over 150: the mount took 660 and 602 µs per call before and 611 and 565 after,
 and a server 14.5 and 13.8% of a core before and 13.3 and 12.3% after. The latencies of those runs rank nothing.
 
+## The mount's system calls, by call
+
+`strace -f` of a mount with [stable directories](stable-directories.md), on 5 servers. Medians of 10 serial calls at D = 8, by an absolute path.
+
+| Call | All | Replies to the kernel | Messages sent | Reads of `/proc/TID/syscall`, of the caller's memory | `getpid` and `tgkill` |
+|---|---|---|---|---|---|
+| `stat` of a missing name | 69 | 16 | 3: the lookup and two attestations | 1, 1 | 16 |
+| Create | 82 | 19 | 4: those, then the create | 3, 2 | 18 |
+| `mkdir` | 79 | 18 | 4 | 2, 2 | 18 |
+| Rename within a directory | 148 | 35 | 4: both lookups share their packets | 5, 10 | 36 |
+| `close` after a small write | 7 | 1 | 1 | 0, 0 | 0 |
+
+No renewal or ping is left in these medians, and each change has the three round trips of the roofline. **What remains of its latency is the kernel's two requests per component,**
+each of which wakes the mount and the caller. The last column is `KernelNotifier::is_own_thread`, once for each `GETATTR`. These calls do not sleep, and were left: a cache
+of thread ids would have to follow their reuse.
+
 ## Not built
 
 **Polling only for a path's next request.** The main job's steady state on 32 processors, one run each, on a host with other tenants:

@@ -39,6 +39,19 @@ The counts are per offered call.
 | The same with a sixteenth of the parents, so that 6 mounts share them as 120 do | 2.09 | 0.53, of which 0.39 for the tasks' own directories |
 | **Any directory is stable, for the logged renewal shards** | 2.08 | 0.30 |
 
+Three alternating pairs of the first and the last row, with 4 mounts and 9 servers on four overloaded processors, so their latencies rank nothing:
+
+| Per offered call | Before | After |
+|---|---|---|
+| Requests that leaders answer | 3.92, 3.64, 4.05 | 2.03, 2.04, 2.03 |
+| Requests of clients, attestations included | 5.62, 5.13, 5.91 | 3.41, 3.55, 3.61 |
+| Log syncs | 2.42, 2.18, 2.69 | 2.51, 2.79, 2.60 |
+| CPU time of the mounts, µs | 1,042, 898, 1,063 | 872, 935, 927 |
+| CPU time of the servers, µs | 1,686, 1,481, 1,678 | 1,551, 1,779, 1,595 |
+
+On 160 machines, together with other changes, the leaders' requests fell from 3.3 to 2.0 per call. **The CPU time and the latency of a create did not fall.** The renewals were probably cheap because they
+shared packets and wakeups, and most remaining messages are those of replication. Of the 2.0, lookups are 0.77, `get_attributes` 0.3 and pings 0.2.
+
 | Not built | Reason |
 |---|---|
 | Leases of 60 s, with a revocation that every shard logs | A second clock limit, 60 s of readings, and a change that needs all shards or waits a minute |
@@ -53,4 +66,5 @@ missed the directories that they were built for. They were deleted.
 
 - A directory in use costs two log entries, of which the second is proposed just before the change's own.
 - Another client's change of a stable directory, and its move, take two more round trips and a confirmation. They wait while one of the logged renewal shards has no leader.
+  A directory [stops being stable](bugs/stable-row-outlives-leases.md) 75 to 150 s after its last stable lease.
 - An active client keeps a stable lease for up to a minute after its last use. If it then fails, it delays one change of that directory by 1.75 s.

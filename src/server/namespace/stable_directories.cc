@@ -11,6 +11,8 @@ namespace {
 // Exceeds a renewal shard's wait for a lease, and for an observer.
 constexpr Duration kRecallTimeout = 7s;
 constexpr Duration kRetryInterval = 100ms;
+// A client that uses a stable lease returns to the home once per minute.
+constexpr Duration kExpiryInterval = 75s;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ void StableDirectories::record_lease(Request& request, FileId directory_id, cons
   // A read must not wait for the log, whose disks may be full.
   if (!has_client || rows.get_dependency() > shard_.leadership.get_applied_index()) return;
   request.reply.mutable_lookup()->set_renewal_shard_index(shard_index);
+  used_ids_.insert(directory_id);
   if (Renewals* renewals = renewals_.find(directory_id)) {
     renewals->request_time = std::max(renewals->request_time, request.message.time());
     renewals->is_released = false;
@@ -42,6 +45,7 @@ void StableDirectories::count_renewal(FileId directory_id, uint64_t client_id, u
   if (renewals == nullptr) renewals = &renewals_.insert(directory_id, {});
   if (++renewals->count < shard_.options.stable_renewal_count || shard_.leadership.is_overloaded()) return;
   count_event<"lease.renewal_shard_added">();
+  used_ids_.insert(directory_id);
   renewals->is_released = false;
   if (row.shard_mask() == 0) {
     row.set_sole_client_id(renewals->sole_client_id = client_id);
@@ -70,13 +74,39 @@ Task<> StableDirectories::recall_leases(FileId directory_id) {
   const Renewals* renewals = renewals_.find(directory_id);
   const bool is_released = renewals != nullptr && renewals->is_released;
   renewals_.erase(directory_id);
-  std::string key = make_stable_directory_key(directory_id);
-  const auto row = Batch(shard_.store).get<proto::StableDirectory>(key);
+  const auto row = Batch(shard_.store).get<proto::StableDirectory>(make_stable_directory_key(directory_id));
   if (!row) co_return;
   if (!is_released) co_await recall_at_shards(directory_id, row->shard_mask());
+  erase_row(directory_id);
+}
+
+void StableDirectories::erase_row(FileId directory_id) {
+  renewals_.erase(directory_id);
   Batch rows(shard_.store);
-  rows.erase(std::move(key));
+  rows.erase(make_stable_directory_key(directory_id));
   rows.propose_writes(Urgency::kDeferred);
+}
+
+Task<> StableDirectories::expire_unused_rows() {
+  const std::string prefix = make_stable_directory_key(FileId{}).substr(0, 1);
+  while (true) {
+    co_await sleep_for(shard_.runtime, kExpiryInterval);
+    std::vector<FileId> unused_ids;
+    Batch(shard_.store).scan_prefix(prefix, [&](std::string_view key, std::string_view /*value*/) {
+      if (!used_ids_.contains(parse_file_id(key))) unused_ids.push_back(parse_file_id(key));
+      return true;
+    });
+    used_ids_ = {};
+    for (const FileId directory_id : unused_ids) co_await expire_row(directory_id);
+  }
+}
+
+// The time alone proves nothing, because a client's clocks may have stopped. Leases are still issued meanwhile.
+Task<> StableDirectories::expire_row(FileId directory_id) {
+  const auto row = Batch(shard_.store).get<proto::StableDirectory>(make_stable_directory_key(directory_id));
+  if (!row || used_ids_.contains(directory_id) || running_recalls_.contains(directory_id)) co_return;
+  co_await recall_at_shards(directory_id, row->shard_mask());
+  if (!used_ids_.contains(directory_id)) erase_row(directory_id);
 }
 
 Task<> StableDirectories::recall_at_shards(FileId directory_id, uint32_t shard_mask) {

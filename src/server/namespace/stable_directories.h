@@ -4,6 +4,7 @@
 // directory which only it has leased needs no such recall. See journal/stable-directories.md.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <boost/unordered_map.hpp>
 #include <vector>
 
@@ -16,7 +17,7 @@ namespace hlfs {
 // The part of the directories' home.
 class StableDirectories final : public RemoteLeases {
  public:
-  explicit StableDirectories(Shard& shard) : shard_(shard) {}
+  explicit StableDirectories(Shard& shard) : shard_(shard) { tasks_.spawn(expire_unused_rows()); }
 
   // For a read whose reply has just got its lease_ms. Sets its renewal_shard_index, and adds no dependency.
   void record_lease(Request& request, FileId directory_id, const proto::ReadOptions& options, bool is_renewal);
@@ -38,6 +39,10 @@ class StableDirectories final : public RemoteLeases {
 
   // Adds the client to `row`, if the directory has had enough renewals.
   void count_renewal(FileId directory_id, uint64_t client_id, uint32_t shard_index, proto::StableDirectory row);
+  // Ends the stability of directories that no client uses, so that their changes need no renewal shard.
+  Task<> expire_unused_rows();
+  Task<> expire_row(FileId directory_id);
+  void erase_row(FileId directory_id);
   Task<> recall_at_shards(FileId directory_id, uint32_t shard_mask);
   // Returns whether the renewal shard has observers of the directory.
   Task<bool> recall_at_shard(ShardId renewal_shard, FileId directory_id);
@@ -47,6 +52,9 @@ class StableDirectories final : public RemoteLeases {
   HintCache<FileId, Renewals> renewals_{1024};  // Since the directory's latest revocation.
   HintCache<FileId, std::vector<ShardId>> observing_shards_{1024};
   boost::unordered_map<FileId, Notifier> running_recalls_;
+  // Those whose row has changed or has allowed a stable lease since the latest pass of expire_unused_rows() began.
+  boost::unordered_flat_set<FileId> used_ids_;
+  TaskScope tasks_;
 };
 
 }  // namespace hlfs

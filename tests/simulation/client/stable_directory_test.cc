@@ -241,6 +241,17 @@ TEST_F(StableDirectoryTest, MovedDirectoriesAreRecalled) {
   EXPECT_OK(cluster_.check_convergence());
 }
 
+TEST_F(StableDirectoryTest, ChangeOfAnUnusedDirectoryNeedsNoRenewalShard) {
+  first_machine_.get_process().pause(PauseMode::kStoppedClocks);
+  simulator_.run_for(150s);
+  EXPECT_GE(count_new_events("lease.stable_directory_recalled"), kDirectoryCount);
+  const int64_t initial_count = count_all_requests("recall_leases");
+  rename_directory(0);
+  EXPECT_EQ(count_all_requests("recall_leases"), initial_count);
+  first_machine_.get_process().resume();
+  expect_directory_missing(0);
+}
+
 TEST_F(StableDirectoryTest, ShutdownReleasesTheLeases) {
   const int index = find_directory_elsewhere(find_renewal_server());
   ASSERT_OK(run_task(first_.get_client().shut_down()));
