@@ -51,6 +51,7 @@ so a create takes as long as in the overloaded cluster. The times are those of t
 | After | 792, 781, 787 | 57 / 133, 65 / 162, 64 / 168 | 73 / 295, 96 / 303, 95 / 397 | 125 / 299, 158 / 422, 160 / 471 |
 
 The builds alternated, in runs of 15 to 20 s at a load average of 120 to 190. The p99 of a file's rename was 3.9 to 11.6 times a create's, and is now 1.9 to 2.4 times; a directory's is 2.2 to 2.8 times.
+On 160 machines, in one run each and together with other changes, a rename between directories went from 61 / 770 ms to 44 / 266, which equals one within a directory.
 
 ## What remains
 

@@ -102,3 +102,7 @@ The builds alternated, at a load average of 180, which sets the healthy p99. Lat
 
 The p99 over the whole fault does not improve, because the first 1.5 s hold over 1% of so short a run's calls. In the simulator, the last shard has left after 1.4 and 1.6 s, and the mutations' p99 is then 14.7 ms against 12.9.
 Stalls that average under about 30 ms stay below the limit at this share. The detection, the bypass and the choice of followers and witnesses were not timed separately.
+
+**Open: a server's own load looks the same.** In one growth of 120 to 160 machines, 23 servers became slow within 120 s, which caused 4.5 transfers per second. The shard of the most linked file saturated each machine that led it,
+and changed its leader about ten times. Twice a slow server kept only that shard, for 12 and 25 s, in which a link took 200 to 320 ms instead of 100. Probably every possible successor was slow too; that was not traced.
+The mutations' p99 reached 16 s, and 14.7 s without these changes. The loop's own processor time could tell this case from starvation. That was not built.
