@@ -13,6 +13,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [leader-evaluation](leader-evaluation.md) | The leader evaluates an operation, and followers copy rows | |
 | [transactions](transactions.md) | The shard that decides a transaction also coordinates it | The serial commit of name changes, by [parallel-commit](parallel-commit.md) |
 | [parallel-commit](parallel-commit.md) | Link, unlink and rename reply before their decision is logged | Its use of the leader's lease, by [stopped-clocks](stopped-clocks.md) |
+| [shared-references](shared-references.md) | Name changes of one file overtake each other, unless an answer shows its link count | |
 | [directory-renames](directory-renames.md) | A directory rename locks its own ancestors instead of one global row | |
 | [exactly-once](exactly-once.md) | Client records expire without trusting a clock | |
 | [stopped-clocks](stopped-clocks.md) | Term fences and confirmations replace the leader's lease | |
@@ -57,6 +58,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [background-scheduler](background-scheduler.md) | One scheduler paces the handoffs, moves and repairs of all shards of a server | |
 | [precopy](precopy.md) | New servers receive the blobs of a growth before they own a name | |
 | [precopy-rate](precopy-rate.md) | The shards of a server share one transit limit | |
+| [growth-tail](growth-tail.md) | The tail of a growth: noisy round trips, lagging servers and later scans | |
 | [flow-control](flow-control.md) | The receiver admits requests and transfers | An upload's wait for every replica, by [write-latency](write-latency.md) |
 
 ## Storage
@@ -80,6 +82,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 |---|---|---|
 | [client-caches](client-caches.md) | Entries, directory leases, writes and content are cached | Leases on the client's clock alone, by [stopped-client-clocks](stopped-client-clocks.md) |
 | [read-leases](read-leases.md) | Mounts cache attributes and listings under short leases | Entirely, by [stopped-client-clocks](stopped-client-clocks.md) |
+| [stable-directories](stable-directories.md) | One request renews all of a client's directory leases | |
 | [stopped-client-clocks](stopped-client-clocks.md) | A server's clock confirms each use of a lease | |
 | [write-order](write-order.md) | Consecutive writes extend a file in order | |
 | [write-delegations](write-delegations.md) | A file's home recalls the buffered writes of other mounts | |
@@ -110,6 +113,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [mutation-round-trips](mutation-round-trips.md) | Fewer serial requests for a mutation through a mount | Its predictions, by [the kernel's checks](bugs/mount-skips-permission-checks.md) |
 | [reads-within-a-call](reads-within-a-call.md) | A system call repeats none of its own reads | |
 | [early-operand-lookup](early-operand-lookup.md) | Removed: the lookup of a path's last name during the kernel's walk | |
+| [rename-mutex](rename-mutex.md) | A rename's lookups precede the kernel's mutex | |
 | [call-roofline](call-roofline.md) | Each kind of call in kernel requests, round trips, syncs and CPU time | |
 
 ## Network and CPU time
@@ -156,8 +160,10 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [five-voter-figures](five-voter-figures.md) | The main job on one machine, before and with five voters |
 | [round-figures](round-figures.md) | One machine: the main job and the pipeline mix beside 0.2.0, MooseFS and GlusterFS |
 | [loss-fix-figures](loss-fix-figures.md) | The main job before and after the fixes of copies, late writes and recalls |
+| [where-time-goes](where-time-goes.md) | The main job on 160 machines beside its limits, before and after the changes for speed |
 | [client-count-scaling](client-count-scaling.md) | What grows with the number of clients, in the simulator |
 | [final-promise-check](final-promise-check.md) | The promises, checked again with five voters, delegations and snapshots |
 | [scale-runs](scale-runs.md) | The main job on separate machines with five voters |
 | [newcomer-check](newcomer-check.md) | Installing, growing and repairing a cluster from the manual alone |
 | [compatibility-check](compatibility-check.md) | The data and the examples of earlier releases |
+| [file-command-leads](file-command-leads.md) | What came of each lead about the file commands |
