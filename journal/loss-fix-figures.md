@@ -23,4 +23,7 @@ The extra received bytes of the first series did not recur.
 One difference remains unexplained. In the runs with a quiet host, the p99 before the growth was 25 to 108 ms with the fixes, and 12 to 14 ms without. The disk's syncs were slower in the same runs:
 10 to 18 ms against 2 to 3. The old build has only two such runs, both first in their pair.
 
+The fixes add no sync and no write. `f9544ce` and `24c3b458` ran the same load side by side, with 6 servers and 500 offered calls per second, on six overloaded cores. Their whole runs made 7,987 and 7,985 calls of `fsync`,
+17,077 and 17,068 of `fdatasync`, 19,541 and 19,533 of `pwrite`, and 63,178 and 61,348 log writes. The steady windows had 1.82 and 1.83 log syncs per call. Bytes were not counted. So the slower syncs were probably the host's.
+
 The costs of single calls are in [write-fence](write-fence.md), [write-delegations](write-delegations.md), [counted-copies](counted-copies.md) and [sync-decisions](sync-decisions.md).
