@@ -174,14 +174,13 @@ def test_lost_repeated_moves_are_repaired(servers):
 
 
 PAUSED_WRITER_SCRIPT = """
-import concurrent.futures, contextlib, os, signal, sys, hlfs
+import contextlib, os, signal, sys, hlfs
 client = hlfs.Client(sys.argv[1], timeout=5)
 for index in range(40):  # A client buffers only the writes that follow its first change of a file.
     client.write_bytes(f"/final{index}", b"old!")
-os.kill(os.getpid(), signal.SIGSTOP)
 files = [client.open(f"/final{index}", "r+b").detach() for index in range(40)]
-with concurrent.futures.ThreadPoolExecutor(len(files)) as executor:  # All must end within write_back_delay.
-    list(executor.map(lambda file: file.write(b"new!"), files))
+for file in files:
+    file.write(b"new!")
 os.kill(os.getpid(), signal.SIGSTOP)
 for file in files:
     with contextlib.suppress(OSError):
@@ -201,12 +200,10 @@ def test_repair_discards_no_late_buffered_write(servers, loses_append):
     writer = subprocess.Popen([sys.executable, "-B", "-c", PAUSED_WRITER_SCRIPT, servers.client_config], text=True,
                               stdout=subprocess.PIPE, env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)})
     servers.callback(writer.kill)
-    os.waitpid(writer.pid, os.WUNTRACED)
+    os.waitpid(writer.pid, os.WUNTRACED)  # A write-back that has begun by now precedes the lost operations.
     with lose_operations(servers, read_report(servers)["misplaced_count"]) as client:
-        writer.send_signal(signal.SIGCONT)
-        os.waitpid(writer.pid, os.WUNTRACED)
+        buffered_paths = {f"/final{index}" for index in range(40) if client.read_bytes(f"/final{index}") == b"old!"}
         for index in range(40):
-            assert client.read_bytes(f"/final{index}") == b"old!"
             client.chmod(f"/final{index}", 0o640)
             if loses_append:
                 with client.open(f"/final{index}", "ab") as file:
@@ -215,7 +212,7 @@ def test_repair_discards_no_late_buffered_write(servers, loses_append):
         servers.wait_for_rebalance()
     writer.send_signal(signal.SIGCONT)
     confirmed_paths = writer.communicate()[0].split()
-    assert confirmed_paths
+    assert buffered_paths.intersection(confirmed_paths)
     servers.run("fsck", "--repair-names", *TIMEOUT)
     with hlfs.Client(servers.client_config) as client:
         contents = {client.read_bytes(path)[:4] for path in confirmed_paths if client.exists(path)}
