@@ -13,5 +13,7 @@ drops lagged, each queued file cost a request per poll interval, which bypassed 
 **Fix.** One task renews all orphans of a poll, with one `RenewOrphans` request for up to 1,024 files of a home. The requests pass the servers' admission. Only a file that is locked
 or has moved needs its own request, and at most 32 of those run for each shard.
 
+In one run of the case above on an overloaded machine, the slowest job took 3.4 s, against 2.2 s on a mount without the traversal. The mount grew from 182 to 208 MiB.
+
 **Test.** `test_operation_costs.py::test_mount_renews_few_remotely_deleted_files_that_are_not_open`. It counts the renewals: without the fix, about 60,000 for 30,000 files that
 nobody has open.
