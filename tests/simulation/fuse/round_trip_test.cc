@@ -600,6 +600,17 @@ TEST_F(RenameMutexTest, SourceIsLookedUpAgainIfAParentHasOtherPermissions) {
   EXPECT_EQ(resolve_name(source).node_id, 0);
 }
 
+// The kernel could refuse the former source with EPERM, although the target existed as long as that one did.
+TEST_F(RenameMutexTest, SourceInAStickyDirectoryIsLookedUpAgainWithAnExistingTarget) {
+  create_file(kTarget);
+  const EntryName name = get_entry_name(kSource);
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(name.directory_id, {.mode = 01777})));
+  const NodeId node_id = resolve_path(kTarget).node_id;
+  const auto [source, target] = begin_rename(kSource, kTarget);
+  ASSERT_OK(cluster_.run_task(other_.rename(get_entry_name(kTarget), name)));
+  EXPECT_EQ(resolve_name(source).node_id, node_id);
+}
+
 // The first rename ends in the kernel before its lookups, as with EXDEV.
 TEST_F(RenameMutexTest, LookupsDoNotAnswerALaterCall) {
   const auto [source, target] = begin_rename(kSource, kTarget);
