@@ -8,7 +8,7 @@ Status: fixed, unless the election is slow
   only up to 500 ms after its lease had expired.
 - **Fix.** The check of a directory starts 400 ms before the expiry of a lease that could not be renewed. It reaches a new leader within 200 ms of the election.
 - **Limit.** An election that ends in the last 200 ms of the leases, or later. The mount and the mover then race to the new leader. With two of three servers
-  paused for 2.5 s, 14 of 144 moves left the former path, for 2 to 393 ms (53, and up to 1.2 s, before the fix; none without the pause).
+  paused for 2.5 s, 14 of 144 moves left the former path, for 2 to 393 ms (53, and up to 1.2 s, before the fix; none without the pause). The sanitized build took up to 1.2 s.
   The new leader would have to delay such moves for the first 500 ms of its term, which only narrows the race and lengthens most failovers. Not tried.
 - **Cost.** One more pass over the monitored directories for each renewal. A `chdir` below a hung home starts to wait 400 ms earlier.
 - **Test.** `HomeFailoverTest.RemoteRenameReturnsAfterTheEntryHasMoved`. On real processes, 0 of 18 such moves were outdated after the fix, which is too few to show it.
