@@ -35,6 +35,8 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
   HybridClock& clock = session_.get_router().get_clock();
   Timestamp call_time = clock.generate_timestamp();
   if (proves_time || (!is_mapped && !has_writes())) call_time = co_await read_call_time(/*is_append=*/!offset);
+  // The home's clock can be further ahead than this one follows, and no contact has shown that to a library client.
+  if (!requires_delegation) call_time = std::max(call_time, attributes_.change_time() + 1);
   WriteFence fence = make_fence(call_time, is_mapped);
   const bool acquires_delegation = proves_time && delegation_.is_released;
   fence.lacks_delegation |= acquires_delegation || !requires_delegation;

@@ -382,6 +382,24 @@ TEST_F(WriteFenceTest, FirstLibraryWriteAfterAPauseWithStoppedClocksNeedsNoIdleT
   }
 }
 
+TEST_F(WriteFenceTest, LibraryWriteWithAClockFarBehindReplacesTheChangesThatItsClientHasSeen) {
+  HybridClock& clock = first_.get_client().get_router().get_clock();
+  const auto observe_wrong_server = [&] {
+    clock.observe_wall_time({clock.get_wall_time() - Duration(2h).count()}, first_machine_.get_process().get_time());
+  };
+  ASSERT_OK(run_task(first_.write_file("/file", Buffer("...."))));
+  ASSERT_OK_AND_ASSIGN(other_file_, run_task(second_.open_file("/file")));
+  commit_other_write(3, "2");
+  ASSERT_OK_AND_ASSIGN(const Attributes attributes, run_task(first_.get_attributes("/file")));
+  observe_wrong_server();
+  file_ = first_.get_client().open_file(attributes).value();
+  buffer_write(0, "1");
+  observe_wrong_server();
+  buffer_write(3, "1");
+  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_EQ(read_file(), "1..1");
+}
+
 TEST_F(WriteFenceTest, RetryThatPreallocatesKeepsItsOutput) {
   ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file", {.must_create = true})));
   buffer_write(0, "first");
