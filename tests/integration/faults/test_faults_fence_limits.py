@@ -10,8 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import pause_processes
 from mount_support import requires_fuse
+from test_library_process import get_environment
 
 pytestmark = [requires_fuse, pytest.mark.native_only]
 
@@ -22,6 +24,19 @@ input("opened\\n")
 os.pwrite(descriptor, b"old", 0)
 input("written\\n")
 """
+
+LIBRARY_WRITER_SCRIPT = """
+import hlfs
+file = hlfs.Client().open("/record", "wb").detach()
+file.write(b"1")
+file.flush()
+input("flushed\\n")
+file.write(b"3")
+input("written\\n")
+file.close()
+"""
+
+OVERWRITER_SCRIPT = 'import hlfs; hlfs.Client().write_bytes("/record", b"22")'
 
 
 @contextlib.contextmanager
@@ -90,3 +105,21 @@ def test_write_after_a_pause_with_stopped_clocks_is_stored(pause_machine, start_
         os.pwrite(paused, b"3", 0)
         os.fsync(paused)
         assert (cluster.get_mount(1) / "record").read_bytes() == b"3"
+
+
+def test_library_write_after_stopped_clocks_survives_a_failed_probe(pause_machine, start_cluster):
+    cluster = start_cluster(1)
+    environment = os.environ | get_environment(cluster)
+    with subprocess.Popen([sys.executable, "-Buc", LIBRARY_WRITER_SCRIPT], bufsize=0, env=environment,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer, contextlib.ExitStack() as outage:
+        assert writer.stdout.readline() == b"flushed\n"
+        with pause_machine(writer.pid):
+            time.sleep(11)
+            subprocess.run([sys.executable, "-Bc", OVERWRITER_SCRIPT], env=environment, check=True)
+            outage.enter_context(pause_processes(cluster.get_server_pid(0)))
+        writer.stdin.write(b"\n")
+        assert writer.stdout.readline() == b"written\n"
+        outage.close()
+        writer.communicate(b"\n")
+    with expect_failure("failed-probe-refuses-library-write"):
+        assert writer.returncode == 0
