@@ -44,13 +44,14 @@ Result<bool> SymlinkGuard::leads_through_target(const SyncName& name, const Tree
                                                 const TreeEntry& target) {
   std::string path = name.make_paths().source;
   std::string text = symlink.attributes.symlink_target();
-  // A relative symlink of the cluster can lead to the target only if that is on a mount.
+  // A relative symlink of the cluster can lead to a target on a mount, or to an absolute symlink.
+  const bool is_same_cluster = run_.source_cluster == run_.target_cluster;
   for (int count = 0; !run_.source.is_local() && !text.starts_with('/'); ++count) {
-    if (run_.source_cluster != run_.target_cluster || count == kMaximumFinalSymlinkCount) return false;
+    if (count == kMaximumFinalSymlinkCount) return false;
     path = get_parent_prefix(path).append(text);
     const Result<TreeEntry> entry = run_.source.get_entry(path, FinalSymlink::kNoFollow);
     if (!entry) return is_permanent(entry.error().code) ? Result<bool>(false) : Failure(entry.error());
-    if (run_.source.get_inode_number(*entry) == run_.target.get_inode_number(target)) return true;
+    if (is_same_cluster && run_.source.get_inode_number(*entry) == run_.target.get_inode_number(target)) return true;
     if (!is_symlink(entry->attributes)) return false;
     text = entry->attributes.symlink_target();
   }
@@ -62,10 +63,30 @@ Result<bool> SymlinkGuard::leads_through_target(const SyncName& name, const Tree
                       "the target is not replaced, because the source's symlink cannot be resolved: {}",
                       std::generic_category().message(resolution.error_number));
   }
-  return std::ranges::any_of(resolution.entries, [&](const ResolvedEntry* entry) {
-    return entry->parent != nullptr && entry->parent->inode_number == name.parent->target_inode_number &&
-           is_on_target_file_system(*entry->parent) && get_last_name(entry->path) == name.name;
-  });
+  std::vector<EntryKey> dependencies;
+  for (const ResolvedEntry* entry : resolution.entries) {
+    if (entry->parent == nullptr || !is_on_target_file_system(*entry->parent)) continue;
+    if (entry->type == proto::FILE_TYPE_DIRECTORY || entry->type == proto::FILE_TYPE_REGULAR) continue;
+    dependencies.emplace_back(entry->parent->inode_number, get_last_name(entry->path));
+  }
+  return !record_symlink_update({name.parent->target_inode_number, name.name}, std::move(dependencies));
+}
+
+// Returns false if `dependencies` lead back to `key`, now or after the recorded updates, which may still be pending.
+bool SymlinkGuard::record_symlink_update(const EntryKey& key, std::vector<EntryKey> dependencies) {
+  if (dependencies.empty()) return true;
+  const std::lock_guard lock(update_mutex_);
+  std::set<EntryKey> visited_keys;
+  for (std::vector<EntryKey> pending_keys = dependencies; !pending_keys.empty();) {
+    const EntryKey current = std::move(pending_keys.back());
+    pending_keys.pop_back();
+    if (current == key) return false;
+    const auto update = update_dependencies_.find(current);
+    if (update == update_dependencies_.end() || !visited_keys.insert(current).second) continue;
+    pending_keys.insert(pending_keys.end(), update->second.begin(), update->second.end());
+  }
+  update_dependencies_[key] = std::move(dependencies);
+  return true;
 }
 
 bool SymlinkGuard::is_resolvable(const std::string& path, const std::string& text) {

@@ -34,6 +34,7 @@ class SymlinkGuard {
   bool is_stopped() const { return has_failed_ || run_.is_aborted || run_.progress.is_canceled; }
   void record_failure(const Failure& failure);
   Result<bool> leads_through_target(const SyncName& name, const TreeEntry& symlink, const TreeEntry& target);
+  bool record_symlink_update(const EntryKey& key, std::vector<EntryKey> dependencies);
   void scan_source();
   Status list_target_ancestors();
   void add_symlink_jobs(const ScanScope& scope, const TreeDirectory& directory,
@@ -50,6 +51,9 @@ class SymlinkGuard {
   SyncRun& run_;
   FileTree& local_tree_ = run_.source.is_local() ? run_.source : run_.target;
   LocalPathResolver resolver_{local_tree_};
+  std::mutex update_mutex_;
+  // For each updated symlink, the symlinks and special files on the target's file system that its source leads through.
+  std::map<EntryKey, std::vector<EntryKey>> update_dependencies_;
   std::once_flag scan_flag_;
   std::set<uint64_t> ancestor_inode_numbers_;  // Of the directories above the target. Set before the scan's jobs.
   std::atomic<bool> has_failed_ = false;

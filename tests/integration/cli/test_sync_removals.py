@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import kill_process, wait_until
 from test_sync import Sync, sync  # noqa: F401
 
@@ -78,6 +79,43 @@ def test_export_to_a_mount_does_not_replace_a_target_with_a_relative_symlink_to_
     (root / "source/latest").symlink_to("../target/latest")
     result = mounted_cluster.run("sync", "--delete", f"hlfs:/{root.name}/source", root / "target", check=False)
     assert (result.returncode, (root / "source/latest").read_text()) == (1, "only copy")
+
+
+def test_sync_finds_a_loop_through_another_symlink_of_the_source(sync):  # noqa: F811
+    sync.run()
+    shutil.rmtree(sync.source / "runs")
+    (sync.source / "alias").symlink_to(sync.target / "latest")
+    (sync.source / "latest").unlink()
+    (sync.source / "latest").symlink_to("alias")
+    expected_inode_number = (sync.source / "latest").stat().st_ino
+    result = sync.run("--delete", check=False)
+    assert (result.returncode, "a symlink of the source leads to it" in result.stderr) == (1, True)
+    assert (sync.source / "latest").stat().st_ino == expected_inode_number
+
+
+def test_sync_keeps_the_referent_of_symlinks_that_lead_to_each_others_copies(sync):  # noqa: F811
+    (sync.source / "alias").symlink_to(os.readlink(sync.source / "latest"))
+    sync.run()
+    shutil.rmtree(sync.source / "runs")
+    for name, other_name in (("latest", "alias"), ("alias", "latest")):
+        (sync.source / name).unlink()
+        (sync.source / name).symlink_to(sync.target / other_name)
+    assert (sync.source / "latest").exists()
+    for _ in range(2):
+        assert sync.run("--delete", check=False).returncode == 1
+    assert (sync.source / "latest").exists() and (sync.source / "alias").exists()
+
+
+def test_export_keeps_the_referent_of_a_symlink_that_leaves_its_mount(mounted_cluster, directories, tmp_path):
+    export = Sync(mounted_cluster, tmp_path, directories[0], is_import=False)
+    for root in (export.source, export.target):
+        root.mkdir()
+    (export.target / "genome").write_text("only copy")
+    (export.source / "latest").symlink_to(os.path.relpath(export.target / "genome", export.source))
+    assert (export.source / "latest").read_text() == "only copy"
+    export.run("--delete", check=False)
+    with expect_failure("export-deletes-behind-symlink-that-leaves-mount"):
+        assert (export.target / "genome").exists()
 
 
 def test_sync_updates_a_symlink_to_which_another_one_leads(sync):  # noqa: F811
