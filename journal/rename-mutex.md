@@ -32,7 +32,8 @@ and any `GETATTR` discards the results. So they were read during the call that u
 | The source's entry has another file, or none while the file has a node | Move or duplicate an entry that this mount has renamed |
 | This mount has reported newer attributes of the source | Store the older ones |
 | A parent or the renamed directory has lost its lease, or has another mode or owner | Combine the earlier source with the later permission |
-| The target existed, and the source is a directory or in a sticky one | Refuse the earlier source after it has missed the later target |
+| The target existed, and the source is a directory | Refuse the earlier source after it has missed the later target |
+| A parent is sticky | Let the call fail for the owner of an operand that never existed together with the other |
 | The call is the repetition after `ESTALE` | Not repeat it again, so its lookups must be recent |
 
 | Rejected without being built | Why |

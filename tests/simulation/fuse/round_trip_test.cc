@@ -611,6 +611,39 @@ TEST_F(RenameMutexTest, SourceInAStickyDirectoryIsLookedUpAgainWithAnExistingTar
   EXPECT_EQ(resolve_name(source).node_id, node_id);
 }
 
+// The check of the sticky bit would refuse the new target with EPERM, although the source no longer exists.
+TEST_F(RenameMutexTest, SourceIsLookedUpAgainIfTheTargetsDirectoryIsSticky) {
+  const EntryName name = get_entry_name(kTarget);
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(name.directory_id, {.mode = 01777})));
+  const auto [source, target] = begin_rename(kSource, kTarget);
+  ASSERT_OK(cluster_.run_task(other_.rename(get_entry_name(kSource), name)));
+  EXPECT_EQ(resolve_name(source).node_id, 0);
+}
+
+TEST_F(RenameMutexTest, DirectoryThatHasReplacedTheSourceNeedsTheWritePermission) {
+  const EntryName name = get_entry_name(kSource);
+  const EntryName directory = get_entry_name("/work/directory");
+  create_node("/work/directory", proto::FILE_TYPE_DIRECTORY);
+  const FileId directory_id = get_file_id(cluster_.run_task(other_.lookup(directory)).value());
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(directory_id, {.mode = 0555})));
+  const auto [source, target] = begin_rename(kSource, kTarget);
+  for (const Operand& operand : {source, target}) resolve_name(operand);
+  ASSERT_OK(cluster_.run_task(other_.unlink(name)));
+  ASSERT_OK(cluster_.run_task(other_.rename(directory, name)));
+  EXPECT_ERROR(
+      cluster_.run_task(changes_.rename(caller_, source.parent_id, source.name, target.parent_id, target.name, 0)),
+      ErrorCode::kAccessDenied);
+}
+
+TEST_F(RenameMutexTest, FileThatHasReplacedTheSourceIsRenamed) {
+  create_file("/work/file");
+  const auto [source, target] = begin_rename(kSource, kTarget);
+  for (const Operand& operand : {source, target}) resolve_name(operand);
+  ASSERT_OK(cluster_.run_task(other_.rename(get_entry_name("/work/file"), get_entry_name(kSource))));
+  EXPECT_OK(
+      cluster_.run_task(changes_.rename(caller_, source.parent_id, source.name, target.parent_id, target.name, 0)));
+}
+
 // The first rename ends in the kernel before its lookups, as with EXDEV.
 TEST_F(RenameMutexTest, LookupsDoNotAnswerALaterCall) {
   const auto [source, target] = begin_rename(kSource, kTarget);

@@ -268,11 +268,14 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
   const NodeId source_id = source == nullptr ? 0 : source->id;
   const NodeId replaced_id = replaced.node == nullptr ? 0 : replaced.node->id;
   const bool may_be_directory = source == nullptr || source->is_directory();
+  // The ".." entry of a directory changes. The precondition ties the call's own lookup to the renamed file.
+  const bool checks_source = parent.file_id != new_parent.file_id && !caller.is_superuser();
 
   RenamePreconditions preconditions;
   if (!mount_.refused_calls.take_refusal(caller.thread_id, Refusal::Kind::kRemoval, target)) {
     // The kernel would give a directory that another mount has moved a path that it never had.
-    preconditions = {may_be_directory ? get_expected_id(source) : std::nullopt, get_expected_id(replaced.node)};
+    preconditions = {get_expected_id(may_be_directory || checks_source ? source : nullptr),
+                     get_expected_id(replaced.node)};
     // Through two nodes of one directory, the kernel takes the rename of an entry to itself for a replacement.
     const bool is_same_entry = EntryName{parent.file_id, name} == target;
     if (replaced.is_uncertain || (is_same_entry && preconditions.target_id)) co_return refuse_removal(caller, target);
@@ -282,9 +285,7 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
   const ScopeGuard removal =
       mount_.link_counts.register_removal(caller.thread_id, replaced.node, new_parent_id, new_name);
   while (true) {
-    // The ".." entry of a directory changes. The precondition ties the call's own lookup to the renamed file.
-    const bool needs_source_check =
-        may_be_directory && parent.file_id != new_parent.file_id && !preconditions.source_id;
+    const bool needs_source_check = checks_source && !preconditions.source_id;
     const Status status =
         co_await rename_entry(caller, parent, name, new_parent, new_name, mode, needs_source_check, preconditions);
     if (status) co_await correct_replaced_count(mount_, replaced_id);
@@ -301,6 +302,8 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
       }
     }
     if (!has_error(status, ErrorCode::kUnexpectedFile)) co_return status;
+    // A file's precondition only excludes a directory whose write permission has not been checked.
+    if (!may_be_directory && std::exchange(preconditions.source_id, std::nullopt)) continue;
     HLFS_CO_TRY_ASSIGN(const bool is_source_reset, co_await reset_if_harmless(mount_, caller, preconditions.source_id));
     HLFS_CO_TRY_ASSIGN(const bool is_target_reset, co_await reset_if_harmless(mount_, caller, preconditions.target_id));
     const bool has_precondition = preconditions.source_id || preconditions.target_id;
@@ -322,8 +325,10 @@ Task<Status> NameChanges::rename_entry(const Caller& caller, const Node& parent,
   } else {
     HLFS_CO_TRY(co_await mount_.authorize_directory(caller, new_parent, W_OK | X_OK));
   }
-  if (needs_source_check && !caller.is_superuser()) {
+  if (needs_source_check) {
     HLFS_CO_TRY_ASSIGN(const Attributes file, co_await mount_.client.lookup(source));
+    if (!preconditions.source_id) preconditions.source_id = get_file_id(file);
+    if (preconditions.source_id != get_file_id(file)) co_return make_error(ErrorCode::kUnexpectedFile);
     const Node* node = mount_.nodes.find_directory(parent.id, name, get_file_id(file));
     const bool is_checked = caller.thread_id == 0 && node != nullptr;
     if (is_directory(file) && !is_checked) HLFS_CO_TRY(check_access(caller.without_kernel_checks(), file, W_OK));

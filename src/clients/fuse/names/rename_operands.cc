@@ -75,11 +75,13 @@ bool RenameOperands::is_source_current(const Result<Attributes>& file) const {
   const Node* node = nodes_.find_entry(source_.parent_id, source_.name.name);
   if (!file) return node == nullptr || !has_error(file, ErrorCode::kNotFound);
   if (!has_same_permissions()) return false;
-  // The kernel may refuse the source for its owner or mode, which a later lookup of the target must not reveal.
-  const auto is_plain_parent = [this](const PathStep& directory) {
-    return directory.directory_id == source_.name.directory_id && (directory.mode & S_ISVTX) == 0;
+  // A refusal for an operand's owner or mode must not combine this source with a later lookup of the target.
+  const auto has_plain_parent = [this](const Operand& operand) {
+    return std::ranges::any_of(checked_directories_, [&operand](const PathStep& directory) {
+      return directory.directory_id == operand.name.directory_id && (directory.mode & S_ISVTX) == 0;
+    });
   };
-  if (!target_.result && (is_directory(*file) || std::ranges::none_of(checked_directories_, is_plain_parent)))
+  if (!has_plain_parent(source_) || !has_plain_parent(target_) || (!target_.result && is_directory(*file)))
     return false;
   // should_hide_rename_target() assumes that an entry of the target precedes the source's lookup.
   if (const NodeId entry_id = find_entry_id(target_); entry_id != 0 && entry_id != target_entry_id_) return false;
