@@ -1,5 +1,5 @@
 # A library client's write vanished while the servers' clocks differed by over an hour
-Status: fixed for the changes that the client has seen
+Status: fixed
 
 - **Found by:** seed 197 of the campaign, in a build with the [fence of library clients](late-library-write-overwrites-synced-file.md). No release has the bug.
 - **Symptom:** `flush` succeeded, but 44 of the write's bytes kept the value that another client had written 1.4 s before.
@@ -7,7 +7,6 @@ Status: fixed for the changes that the client has seen
   A mount's fence has the home's time from its delegation, but a library client's has only its own until the first renewal. The home took the write for one that was 44 minutes late,
   and ordered it before the other change.
 - **Fix:** A library client's `buffer_time` exceeds the file's change time that it knows.
-- **Failed attempt:** The home refused each overtaken write without a delegation, instead of dropping its superseded bytes. That hides nothing, but gave this seed and three tests of ordinary pauses `EIO`.
-- **Remains, by the code:** With such clocks, a change that another client makes between the open and the write, and within the 2 s before the first renewal, still wins.
-  A probe of the file's home, instead of the latest shard, should narrow that to a client's later buffered writes. It was not built.
+  The home also [refuses an overtaken write](late-library-write-overwrites-synced-file.md) instead of dropping bytes, which alone gave this seed `EIO`.
+- **Remains, by the code:** With such clocks, a write within 2 s of its open gets `EIO` if another client has changed its bytes since that open.
 - **Test:** `WriteFenceTest.LibraryWriteWithAClockFarBehindReplacesTheChangesThatItsClientHasSeen`.

@@ -39,6 +39,13 @@ def count_events(cluster, name):
     return cluster.run_json("events")["events"].get(name, 0)
 
 
+def list_errors(history):
+    """Omits the fenced writes of a library client of which one was delayed by 8 s, as an outage of 10 s requires."""
+    times = re.findall(r'invoke_time: (\d+) return_time: (\d+) .*error: "WriteFenced"', history)
+    has_late_write = any(int(return_time) - int(invoke_time) >= 8 * 10**9 for invoke_time, return_time in times)
+    return [error for error in re.findall(r'error: "(\w+)"', history) if error != "WriteFenced" or not has_late_write]
+
+
 class CheckedLoad:
     """Two library recorders, two recorders on all mounts, and the pipeline mix of `hlfs bench` with preloaded files."""
 
@@ -113,8 +120,7 @@ class CheckedLoad:
             subprocess.run([*command, "--read-tree", "--prefix", prefix], check=True, timeout=300)
         histories = list(self.directory.glob("*.history"))
         subprocess.run([HISTORY_TOOL, "check", *histories], check=True, timeout=300)
-        errors = collections.Counter(
-            error for path in histories for error in re.findall(r'error: "(\w+)"', path.read_text()))
+        errors = collections.Counter(error for path in histories for error in list_errors(path.read_text()))
         assert errors.keys() <= STATE_ERRORS | set(expected_errors), errors
         self.cluster.wait_for_rebalance()
         print(self.cluster.run("events", check=False).stdout)

@@ -34,7 +34,7 @@ Effect get_effect(const Operation& operation) {
   if (!operation.has_outcome() || (code && is_outcome_unknown(*code))) {
     return may_write ? Effect::kMayWrite : Effect::kNone;
   }
-  if (code && is_resource_error(*code)) return Effect::kNone;
+  if (code && (is_resource_error(*code) || code == ErrorCode::kWriteFenced)) return Effect::kNone;
   return may_write && !code ? Effect::kWrites : Effect::kReads;
 }
 

@@ -40,7 +40,9 @@ Status handle_renew_orphans(NamespaceShard& shard, Request& request) {
     const FileId file_id{id};
     if (!shard.locks.is_readable(make_inode_lock(file_id))) {
       reply.add_skipped_ids(file_id);
-    } else if (const Result<Inode> inode = locate_inode(shard, request.rows, file_id)) {
+      continue;
+    }
+    if (const Result<Inode> inode = locate_inode(shard, request.rows, file_id)) {
       // All mounts share this handle. One with the sender's id would also keep its locks and its delegation.
       shard.handles.renew(file_id, /*client_id=*/0, nullptr);
     } else if (has_error(inode, ErrorCode::kFileDeleted)) {

@@ -56,7 +56,8 @@ Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const pro
     if (!is_certain && range.removal_time() < buffer_time && !has_allocated_byte(rows, inode.get_id(), begin, end))
       continue;
     count_event<"delegation.write_fenced">();
-    if (follows_expiry || range.removal_time() != 0 || range.first_time() <= write.write_time()) {
+    // A library client's write is linearizable with its flush, so it is stored whole or not at all.
+    if (may_be_overtaken || range.removal_time() != 0 || range.first_time() <= write.write_time()) {
       return make_error(ErrorCode::kWriteFenced,
                         "another client changed the bytes [{}, {}) while this client could not store its earlier write",
                         begin, end);

@@ -145,12 +145,24 @@ class SeedRun {
     co_await sleep_for(simulator_, simulator_.generate_duration(0s, 1s));
   }
 
+  // A write is late after five renewal intervals without a contact, of which one may precede it. The client's other
+  // calls for that file report its error too.
+  bool has_fenced_late_write(uint64_t client_id) {
+    return std::ranges::any_of(cluster_.get_history(), [&](const history::Operation& operation) {
+      return operation.client_id() == client_id &&
+             history::find_error_code(operation.outcome()) == ErrorCode::kWriteFenced &&
+             Duration(operation.return_time() - operation.invoke_time()) >=
+                 4 * configuration_.cluster.client.handle_renewal_interval;
+    });
+  }
+
   // Damage to one disk must stay invisible to clients, and only a disk fault may stop a server.
   Status check_errors() {
     for (const history::Operation& operation : cluster_.get_history()) {
       const std::optional<ErrorCode> code = history::find_error_code(operation.outcome());
       const bool is_disk_error = code == ErrorCode::kNoSpace || code == ErrorCode::kIoError;
-      if (code != ErrorCode::kCorruption && (!is_disk_error || has_injected_disk_faults_)) continue;
+      const bool is_fenced_early = code == ErrorCode::kWriteFenced && !has_fenced_late_write(operation.client_id());
+      if (code != ErrorCode::kCorruption && !is_fenced_early && (!is_disk_error || has_injected_disk_faults_)) continue;
       return make_error(*code, "unexpected error: {}", history::format_operation(operation));
     }
     for (size_t index = 0; index < cluster_.get_server_count() && !has_injected_disk_faults_; ++index) {

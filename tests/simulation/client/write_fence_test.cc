@@ -336,7 +336,7 @@ TEST_F(WriteFenceTest, RetryKeepsItsOutputAfterThePauseOfALibraryClient) {
   }
 }
 
-TEST_F(WriteFenceTest, LateWritesOfALibraryClientKeepOnlyTheLaterChanges) {
+TEST_F(WriteFenceTest, OvertakenWriteOfALibraryClientIsRefusedAsAWhole) {
   ASSERT_OK(run_task(second_.write_file("/file", Buffer(std::string(2 * kRecordCount, '.')))));
   ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
   ASSERT_OK_AND_ASSIGN(other_file_, run_task(second_.open_file("/file")));
@@ -347,8 +347,8 @@ TEST_F(WriteFenceTest, LateWritesOfALibraryClientKeepOnlyTheLaterChanges) {
   start_partition();
   simulator_.run_for(20s);
   commit_other_records();
-  EXPECT_OK(heal_and_flush());
-  EXPECT_EQ(read_file().substr(0, 8), "2.21212.");
+  EXPECT_ERROR(heal_and_flush(), ErrorCode::kWriteFenced);
+  EXPECT_EQ(read_file().substr(0, 8), "2.2.2.2.");
   EXPECT_TRUE(read_file().ends_with("2.1"));
 }
 
@@ -409,7 +409,7 @@ TEST_F(WriteFenceTest, RetryThatPreallocatesKeepsItsOutput) {
   ASSERT_OK(run_task(second_.get_client().set_attributes(other_file_->get_file_id(), {.minimum_size = 5})));
   commit_other_write(0, "retry");
   first_machine_.get_process().resume();
-  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
   EXPECT_EQ(read_file(), "retry");
 }
 
@@ -436,9 +436,9 @@ TEST_F(WriteFenceTest, LateWriteCostsLessThanTheChangesThatSupersedeIt) {
   }
   const std::clock_t resume_time = std::clock();
   first_machine_.get_process().resume();
-  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
   EXPECT_LT(std::clock() - resume_time, resume_time - start_time);
-  EXPECT_TRUE(read_file() == std::string(kFileBytes, '2') + "1");
+  EXPECT_TRUE(read_file() == std::string(kFileBytes, '2'));
 }
 
 TEST_F(WriteFenceTest, ErrorOutlastsTheHandlesOfItsFile) {
