@@ -16,6 +16,13 @@ bool has_expired_since(const proto::Inode& inode, uint64_t client_id, Timestamp 
          });
 }
 
+// A library client's buffer_time exceeds the file's change time, which stays in the future after the clocks step back.
+Timestamp get_buffer_time(const proto::Write& write, Timestamp now) {
+  const Timestamp buffer_time = write.fence().buffer_time();
+  if (buffer_time <= now || !write.fence().lacks_delegation() || !write.has_write_time()) return buffer_time;
+  return std::min<Timestamp>(buffer_time, write.write_time());
+}
+
 bool has_allocated_byte(Batch& rows, FileId file_id, uint64_t begin, uint64_t end) {
   for (uint64_t index = begin / kBlockBytes; index * kBlockBytes < end; ++index) {
     const uint64_t start = index * kBlockBytes;
@@ -34,7 +41,7 @@ bool has_allocated_byte(Batch& rows, FileId file_id, uint64_t begin, uint64_t en
 Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const proto::ShardRequest& request,
                                       uint64_t offset, size_t length, Timestamp now) {
   const proto::Write& write = request.write();
-  const Timestamp buffer_time = write.fence().buffer_time();
+  const Timestamp buffer_time = get_buffer_time(write, now);
   const bool follows_expiry = has_expired_since(inode.row, request.client_id(), buffer_time);
   std::string mask;
   // The expiry of another holder says nothing about a sender without a delegation.

@@ -400,6 +400,28 @@ TEST_F(WriteFenceTest, LibraryWriteWithAClockFarBehindReplacesTheChangesThatItsC
   EXPECT_EQ(read_file(), "1..1");
 }
 
+TEST_F(WriteFenceTest, RetryKeepsItsOutputInAFileWhoseChangeTimeIsInTheFuture) {
+  const auto step_server_clocks = [&](Duration step) {
+    for (size_t index = 0; index < cluster_.get_server_count(); ++index)
+      cluster_.get_server(index).get_process().step_wall_clock(step);
+    simulator_.run_for(1min);
+  };
+  step_server_clocks(2h);
+  ASSERT_OK(run_task(first_.write_file("/file", Buffer("....."))));
+  step_server_clocks(-2h);
+  ASSERT_OK_AND_ASSIGN(const Attributes attributes, run_task(first_.get_attributes("/file")));
+  ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
+  ASSERT_OK(run_task(file_->truncate(0)));
+  buffer_write(0, "first");
+  ASSERT_GT(Duration(attributes.change_time() - first_.get_client().get_router().get_clock().generate_timestamp()), 1h);
+  first_machine_.get_process().pause();
+  simulator_.run_for(20s);
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry"))));
+  first_machine_.get_process().resume();
+  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_EQ(read_file(), "retry");
+}
+
 TEST_F(WriteFenceTest, RetryThatPreallocatesKeepsItsOutput) {
   ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file", {.must_create = true})));
   buffer_write(0, "first");
