@@ -35,20 +35,26 @@ def test_slow_mount_delays_no_link_of_a_shared_reference(mounted_cluster, direct
         os.unlink(path)
         link_counts[mount_index] += 1
 
-    def count_waits():
+    def list_new_events(*names):
         events = mounted_cluster.run_json("events")["events"]
-        return [events[name] for name in ("sender.reservation_awaited", "link_count.observer_waited",
-                                          "link_count.overtaking_waited")]
+        return [name for name in names if events[name] != initial_events[name]]
 
     link_counts = [0, 0]
     (directories[0] / "reference").write_text("ACGT")
     for index in range(2):
         (directories[0] / f"run{index}").mkdir()
-    initial_counts = count_waits()
+    initial_events = mounted_cluster.run_json("events")["events"]
+    durations = []
     with repeat_in_background(lambda _: link_reference(0)), repeat_in_background(lambda _: link_reference(1)):
         for _ in range(100):
             time.sleep(0.05)
             with pause_processes(mounted_cluster.get_mount_pid(0)):
+                start_time = time.monotonic()
                 expected_count = link_counts[1] + 2
                 wait_until(lambda: link_counts[1] >= expected_count, 60, "two links beside the paused mount", 0.005)
-    assert count_waits() == initial_counts
+                durations.append(time.monotonic() - start_time)
+    assert not list_new_events("sender.reservation_awaited", "link_count.observer_waited",
+                               "link_count.overtaking_waited")
+    # Only a slow machine excuses a long duration. The other waits for the paused mount have these counters.
+    assert max(durations) < 0.5 or not list_new_events("lock.waited", "link_count.reservation_waited",
+                                                       "lease.waited_out", "delegation.recalled")
