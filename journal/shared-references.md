@@ -28,6 +28,8 @@ Nor had 150 sets of four (8.3 million), before the confirmation ran beside the p
 
 The existing scenarios found one more mistake: a link of the C++ library is an observer that is older than its own reservation, so nothing could overtake it. Observers of the change's own client no longer count.
 
+The model has no snapshot, which [shows the order too](bugs/snapshot-shows-overtaken-change.md).
+
 ## Why a stat waits
 
 Let the client's last message before the decision take `d`. If the client ends as it sends that message, every `stat` that arrives during `d` may have begun after its end, and the server cannot know that.

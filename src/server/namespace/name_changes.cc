@@ -131,16 +131,20 @@ class NameChange {
 
   Task<Status> commit_change() {
     // The confirmation of a late intent must follow it.
-    if (is_parallel_ && request_.requires_confirmation && request_.reservation) {
-      count_event<"sender.confirmation_repeated">();
-      request_.reservation.reset();
-      reservation_ = {};
-    }
+    if (is_parallel_ && request_.requires_confirmation && request_.reservation) discard_confirmation();
+    // A snapshot since the confirmation may have a change that overtook this one after the end of its client.
+    if (request_.reservation && confirmed_marker_count_ != shard_.accesses.get_marker_count()) discard_confirmation();
     if (needs_confirmation(shard_, request_)) HLFS_CO_TRY(co_await confirm_change());
     co_return co_await commit_operation(shard_, transaction_, request_, file_id_);
   }
 
  private:
+  void discard_confirmation() {
+    count_event<"sender.confirmation_repeated">();
+    request_.reservation.reset();
+    reservation_ = {};
+  }
+
   Task<Status> confirm_during_prepares() {
     count_event<"sender.probed_during_prepares">();
     HLFS_CO_TRY(co_await confirm_change());
@@ -148,7 +152,13 @@ class NameChange {
   }
 
   Task<Status> confirm_change() {
-    if (is_directory_) co_return co_await confirm_sender(shard_, request_);
+    Task<Status> confirmation = is_directory_ ? confirm_sender(shard_, request_) : confirm_file_change();
+    HLFS_CO_TRY(co_await confirmation);
+    confirmed_marker_count_ = shard_.accesses.get_marker_count();
+    co_return Status{};
+  }
+
+  Task<Status> confirm_file_change() {
     LinkCountOrder& order = shard_.link_count_order;
     HLFS_CO_TRY(co_await order.wait_until_may_reserve(file_id_, request_.message.client_id()));
     // The change commutes with the others only while none of them can add, remove or link its source.
@@ -179,6 +189,7 @@ class NameChange {
   bool is_directory_;
   bool is_parallel_;
   proto::Action action_;
+  uint64_t confirmed_marker_count_ = 0;  // At the end of the latest confirmation.
   // In the LinkCountOrder, until the decision.
   ScopeGuard provisional_change_;
   ScopeGuard reservation_;

@@ -39,14 +39,19 @@ Task<Status> confirm_sender(NamespaceShard& shard, Request& request, FileId orde
   reservation.block_reads();
   proto::SenderProbe probe;
   *probe.mutable_request_id() = request.message.request_id();
-  const auto reply =
-      co_await shard.rpc.call(select_channel(shard, request), kProbeSenderMethod, probe, {.timeout = kRequestLifetime});
-  if (!reply) {
-    count_event<"sender.confirmation_failed">();
-    request.is_unconfirmed = true;
-    co_return make_error(ErrorCode::kConflict, "the client did not confirm its change: {}",
-                         describe_error(reply.error()));
-  }
+  // A snapshot waits for no reservation, so the probe must follow its marker.
+  uint64_t marker_count = 0;
+  do {
+    marker_count = shard.accesses.get_marker_count();
+    const auto reply = co_await shard.rpc.call(select_channel(shard, request), kProbeSenderMethod, probe,
+                                               {.timeout = kRequestLifetime});
+    if (!reply) {
+      count_event<"sender.confirmation_failed">();
+      request.is_unconfirmed = true;
+      co_return make_error(ErrorCode::kConflict, "the client did not confirm its change: {}",
+                           describe_error(reply.error()));
+    }
+  } while (marker_count != shard.accesses.get_marker_count());
   count_event<"sender.confirmed">();
   request.reservation = std::move(reservation);
   co_return Status{};

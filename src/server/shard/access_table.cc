@@ -113,8 +113,8 @@ void AccessTable::insert_access(AccessSubject subject, uint64_t client_id, Insta
   if (recent_.size() >= kMinimumGenerationSize) {
     const Instant now = runtime_.get_time();
     if (recent_.size() >= kMaximumGenerationSize || now >= rotation_time_ + kMinimumGenerationAge) {
-      horizon_ = std::exchange(rotation_time_, now);
-      lease_horizon_ = std::max(lease_horizon_, horizon_ + lease_duration_);
+      horizon_ = std::max(horizon_, rotation_time_);
+      lease_horizon_ = std::max(lease_horizon_, std::exchange(rotation_time_, now) + lease_duration_);
       older_ = std::exchange(recent_, {});
     }
   }
@@ -134,6 +134,11 @@ void AccessTable::record_access(AccessSubject subject, const proto::ShardRequest
 // The other shard's last answer precedes every reply that this one sends now.
 void AccessTable::record_takeover(AccessSubject subject) {
   insert_access(subject, /*client_id=*/0, runtime_.get_time() - 1ns);
+}
+
+void AccessTable::record_marker() {
+  horizon_ = runtime_.get_time();
+  ++marker_count_;
 }
 
 bool AccessTable::has_later_access(const proto::ShardRequest& request) const {

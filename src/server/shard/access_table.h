@@ -50,6 +50,9 @@ class AccessTable {
   // For a subject for which another shard has answered until now, or an access whose client is unknown.
   void record_takeover(AccessSubject subject);
   void record_inherited_leases(Instant expiry) { lease_horizon_ = expiry; }
+  // A snapshot's marker is an access to all subjects, which waits for no reservation.
+  void record_marker();
+  uint64_t get_marker_count() const { return marker_count_; }
 
   // Whether another client may have accessed a changed subject of `request` after the contact of its sender.
   bool has_later_access(const proto::ShardRequest& request) const;
@@ -74,6 +77,7 @@ class AccessTable {
   // Accesses until these times may be missing.
   Instant horizon_ = Instant::min();
   Instant lease_horizon_ = Instant::min();
+  uint64_t marker_count_ = 0;
 };
 
 }  // namespace hlfs

@@ -52,6 +52,7 @@ Status SnapshotCut::mark_snapshot(uint64_t snapshot_id) {
     return make_error(ErrorCode::kBusy, "shard {} cannot log the marker of snapshot_id={}", shard_.id, snapshot_id);
   }
   marker_index_ = saved_rows_.propose_marker(snapshot_id);
+  shard_.accesses.record_marker();
   return {};
 }
 

@@ -1,4 +1,5 @@
 // Many clients link, read and unlink one file. See namespace/link_count_order.h.
+#include "admin/snapshot_admin.h"
 #include "simulation/client/client_fixture.h"
 #include "simulation/shard_contacts.h"
 #include "support/expected_events.h"
@@ -274,6 +275,60 @@ TEST_F(SharedReferenceTest, OlderStatDoesNotSeeAnUnlinkThatOvertakesAKilledClien
   EXPECT_EQ(stat->value().link_count(), 3);
   EXPECT_EQ(run_task(read_link_count()).value().link_count(), 3);
   tasks_.cancel_all();
+}
+
+class SnapshotBesideReservationTest : public SharedReferenceTest {
+ protected:
+  // The unlink has no intent, so no snapshot waits for it. The answer to its probe arrives after 500 ms.
+  void start_slow_unlink() {
+    for (const char* name : {"slow", "fast"}) ASSERT_OK(run_task(slow_.client.link(name_, {slow_.directory_id, name})));
+    ASSERT_EQ(get_link_count(), 3);
+    tasks_.spawn(store_result(slow_.client.unlink({slow_.directory_id, "slow"}, id_), unlink_));
+    set_send_delay(slow_, 500ms);
+    simulator_.run_for(10 * kRoundTrip);
+  }
+  uint32_t get_link_count() { return run_task(first_.get_client().get_attributes(id_)).value().link_count(); }
+  void overtake_and_create_snapshot() {
+    const ExpectedEvents events{"link_count.change_overtaken"};
+    ASSERT_OK(run_task(fast_.client.unlink({slow_.directory_id, "fast"}, id_)));
+    ASSERT_OK(run_task(create_snapshot(cluster_.get_admin(), "first")));
+    simulator_.run_for(5s);
+  }
+
+  Mount& slow_ = add_connected_mount();
+  Mount& fast_ = add_connected_mount();
+  const EntryName name_{slow_.directory_id, "file"};  // That directory is narrow.
+  const FileId id_ = get_file_id(run_task(first_.create_file("/1/file")).value());
+  std::optional<Status> unlink_;
+};
+
+TEST_F(SnapshotBesideReservationTest, UnlinkOfAKilledClientDoesNotFollowTheSnapshotOfALaterUnlink) {
+  start_slow_unlink();
+  slow_.machine.get_process().pause();
+  overtake_and_create_snapshot();
+  EXPECT_EQ(get_link_count(), 2);
+  tasks_.cancel_all();
+}
+
+TEST_F(SnapshotBesideReservationTest, RequestOfAKilledClientDoesNotFollowASnapshot) {
+  ASSERT_OK(run_task(slow_.client.link(name_, {slow_.directory_id, "slow"})));
+  simulator_.run_for(10 * kRoundTrip);
+  ASSERT_OK(run_task(slow_.client.lookup({slow_.directory_id, "slow"})));  // The unlink then needs no confirmation.
+  set_send_delay(slow_, 500ms);
+  tasks_.spawn(store_result(slow_.client.unlink({slow_.directory_id, "slow"}, id_), unlink_));
+  simulator_.run_for(kRoundTrip);
+  slow_.machine.get_process().pause();
+  ASSERT_OK(run_task(create_snapshot(cluster_.get_admin(), "first")));
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_link_count(), 2);
+  tasks_.cancel_all();
+}
+
+TEST_F(SnapshotBesideReservationTest, UnlinkOfASlowClientSucceedsAfterASecondConfirmation) {
+  start_slow_unlink();
+  overtake_and_create_snapshot();
+  EXPECT_OK(unlink_.value());
+  EXPECT_EQ(get_link_count(), 1);
 }
 
 }  // namespace
