@@ -1,7 +1,7 @@
 # The cost of the correctness fixes
 
 Commit `65a2d93` against release 0.1.0, in three alternating runs on an idle machine with 32 AMD EPYC vCPUs.
-[performance.md](../docs/performance.md#one-machine-beside-glusterfs) has the commands and every run.
+[figures-0.3.0.md](figures-0.3.0.md#one-machine-beside-glusterfs) has the commands and every run.
 
 | Pipeline mix | Median throughput against 0.1.0 | Worst run against the best of 0.1.0 | Median at `518bb70` | At `f0af831`, on another machine |
 |---|---|---|---|---|
