@@ -418,7 +418,7 @@ TEST_F(WriteFenceTest, RetryKeepsItsOutputInAFileWhoseChangeTimeIsInTheFuture) {
   simulator_.run_for(20s);
   ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry"))));
   first_machine_.get_process().resume();
-  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
   EXPECT_EQ(read_file(), "retry");
 }
 
