@@ -10,3 +10,5 @@ Status: fixed
   The home also [refuses an overtaken write](late-library-write-overwrites-synced-file.md) instead of dropping bytes, which alone gave this seed `EIO`.
 - **Remains, by the code:** With such clocks, a write within 2 s of its open gets `EIO` if another client has changed its bytes since that open.
 - **Test:** `WriteFenceTest.LibraryWriteWithAClockFarBehindReplacesTheChangesThatItsClientHasSeen`.
+- **Follow-up:** A change time in the future also made `renew_fence` miss the client's pause, so it repeated a refused write over the retry's output.
+  `RetryKeepsItsOutputInAFileWhoseChangeTimeIsInTheFuture` showed that once overtaken writes were refused. It now compares the write's own time.

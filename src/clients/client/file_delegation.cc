@@ -32,9 +32,9 @@ WriteFence FileState::make_fence(Timestamp now, bool is_mapped) const {
 bool FileState::renew_fence(const PendingWrite& write) {
   const Timestamp now = session_.get_router().get_clock().generate_timestamp();
   const Timestamp lapse_time = delegation_.contact_time + get_delegation_lifetime().count();
-  if (write.properties.is_retained || now >= lapse_time ||
-      delegation_.lapse_end_time >= write.properties.fence.buffer_time)
-    return false;
+  // The buffer_time follows the file's change time, which may be in the future.
+  const Timestamp buffer_time = std::min(write.properties.fence.buffer_time, write.properties.time);
+  if (write.properties.is_retained || now >= lapse_time || delegation_.lapse_end_time >= buffer_time) return false;
   writes_.replace_fence(write.sequence, {now, lapse_time, /*lacks_delegation=*/true});
   return true;
 }
