@@ -159,6 +159,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [main-job-figures](main-job-figures.md) | Every run of the workflow benchmark on up to 250 machines, with each target and its limit |
 | [five-voter-figures](five-voter-figures.md) | The main job on one machine, before and with five voters |
 | [round-figures](round-figures.md) | One machine: the main job and the pipeline mix beside 0.2.0, MooseFS and GlusterFS |
+| [figures-0.3.0](figures-0.3.0.md) | 0.3.0 and the builds around it: separate machines, faults, and one machine beside MooseFS and GlusterFS |
 | [loss-fix-figures](loss-fix-figures.md) | The main job before and after the fixes of copies, late writes and recalls |
 | [speed-figures](speed-figures.md) | The main job on one machine, before and after the changes for speed |
 | [where-time-goes](where-time-goes.md) | The main job on 160 machines beside its limits, before and after the changes for speed |
