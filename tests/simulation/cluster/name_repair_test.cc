@@ -339,27 +339,35 @@ TEST(NameRepairTest, UnreadableDuplicateBlocksNoOtherFileAndNoShard) {
               testing::ElementsAre(testing::Pair("duplicate_inode", 1)));
 }
 
-TEST(NameRepairTest, WriteDuringTheRepairIsKeptAndOtherFilesStayReadable) {
-  for (Duration delay = 0ms; delay < 100ms; delay += 2ms + delay / 4) {
-    SimulatedCluster cluster(make_options());
-    lose_moves_and_later_renames(cluster);
-    const std::set<FileId> readable_ids = list_readable_files(cluster);
-    const FileId file_id = find_first_duplicate(cluster);
-    SimulatedClient& client = cluster.add_client();
-    std::optional<Result<uint64_t>> change_count;
-    TaskScope repair;
-    repair.spawn(store_result(cluster.rebuild_rows(), change_count));
-    cluster.get_simulator().run_for(delay);
-    ASSERT_OK(cluster.execute(client, make_write(file_id, 0, 100, 1)));
-    ASSERT_TRUE(cluster.get_simulator().run_until([&] { return repair.empty(); }, 1min));
-    ASSERT_OK(*change_count);
-    EXPECT_EQ(cluster.run_fsck(false)->get_violation_count(), 0);
-    EXPECT_THAT(list_readable_files(cluster), testing::IsSupersetOf(readable_ids));
-    if (cluster.execute(cluster.add_client(), make_full_read(file_id))->length() == 100) continue;
-    EXPECT_THAT(query_saved_files(cluster, make_full_read),
-                testing::Contains(testing::Property(&Outcome::length, 100)));
-  }
+std::vector<Duration> list_write_delays() {
+  std::vector<Duration> delays;
+  for (Duration delay = 0ms; delay < 100ms; delay += 2ms + delay / 4) delays.push_back(delay);
+  return delays;
 }
+
+using ConcurrentWriteRepairTest = testing::TestWithParam<Duration>;
+
+TEST_P(ConcurrentWriteRepairTest, WriteDuringTheRepairIsKeptAndOtherFilesStayReadable) {
+  SimulatedCluster cluster(make_options());
+  lose_moves_and_later_renames(cluster);
+  const std::set<FileId> readable_ids = list_readable_files(cluster);
+  const FileId file_id = find_first_duplicate(cluster);
+  SimulatedClient& client = cluster.add_client();
+  std::optional<Result<uint64_t>> change_count;
+  TaskScope repair;
+  repair.spawn(store_result(cluster.rebuild_rows(), change_count));
+  cluster.get_simulator().run_for(GetParam());
+  ASSERT_OK(cluster.execute(client, make_write(file_id, 0, 100, 1)));
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return repair.empty(); }, 1min));
+  ASSERT_OK(*change_count);
+  EXPECT_EQ(cluster.run_fsck(false)->get_violation_count(), 0);
+  EXPECT_THAT(list_readable_files(cluster), testing::IsSupersetOf(readable_ids));
+  if (cluster.execute(cluster.add_client(), make_full_read(file_id))->length() == 100) return;
+  EXPECT_THAT(query_saved_files(cluster, make_full_read),
+              testing::Contains(testing::Property(&Outcome::length, 100)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, ConcurrentWriteRepairTest, testing::ValuesIn(list_write_delays()));
 
 TEST(NameRepairTest, TruncatedNamesInLostFoundAreDistinct) {
   SimulatedCluster cluster(make_options());

@@ -429,9 +429,13 @@ Task<> expect_refused_commits(SimulatedCluster& cluster, const LossWorkload& wor
   }
 }
 
-TEST(RebuildTest, ChangesNothingWithoutALoss) {
+constexpr uint64_t kSeedsPerTest = 3;
+
+using LosslessRebuildTest = testing::TestWithParam<uint64_t>;
+
+TEST_P(LosslessRebuildTest, ChangesNothingWithoutALoss) {
   uint64_t refusal_count = 0;
-  for (uint64_t seed = 1; seed <= 12; ++seed) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest; ++seed) {
     SimulatedCluster cluster(make_options(seed));
     LossWorkload workload(cluster);
     workload.create_old_files();
@@ -451,8 +455,10 @@ TEST(RebuildTest, ChangesNothingWithoutALoss) {
     cluster.get_simulator().run_for(5s);
     EXPECT_OK(cluster.check_convergence());
   }
-  EXPECT_GT(refusal_count, 20);
+  EXPECT_GT(refusal_count, 5);
 }
+
+INSTANTIATE_TEST_SUITE_P(FirstSeeds, LosslessRebuildTest, testing::Range<uint64_t>(1, 13, kSeedsPerTest));
 
 TEST(RebuildTest, OnlyShardsThatHaveLostTheirLogsWaitForIt) {
   SimulatedCluster cluster;
