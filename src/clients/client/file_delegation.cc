@@ -28,13 +28,16 @@ WriteFence FileState::make_fence(Timestamp now, bool is_mapped) const {
 }
 
 // No recall orders a truncation after the writes of a library client, so one that is only slow may follow it. Returns
-// false if the client has been silent since `write`.
+// false if the client may have been silent for handle_renewal_interval since `write`.
 bool FileState::renew_fence(const PendingWrite& write) {
   const Timestamp now = session_.get_router().get_clock().generate_timestamp();
   const Timestamp lapse_time = delegation_.contact_time + get_delegation_lifetime().count();
   // The buffer_time follows the file's change time, which may be in the future.
   const Timestamp buffer_time = std::min(write.properties.fence.buffer_time, write.properties.time);
-  if (write.properties.is_retained || now >= lapse_time || delegation_.lapse_end_time >= buffer_time) return false;
+  // A write that directly follows an outage is late from its start, because no renewal has been answered yet.
+  const bool is_recent = Duration(now - buffer_time) < session_.get_options().handle_renewal_interval;
+  const bool has_lapsed = now >= lapse_time || delegation_.lapse_end_time >= buffer_time;
+  if (write.properties.is_retained || (has_lapsed && !is_recent)) return false;
   writes_.replace_fence(write.sequence, {now, lapse_time, /*lacks_delegation=*/true});
   return true;
 }

@@ -3,6 +3,7 @@
 
 #include "namespace/change_history.h"
 #include "simulation/client/client_fixture.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
@@ -420,6 +421,20 @@ TEST_F(WriteFenceTest, RetryKeepsItsOutputInAFileWhoseChangeTimeIsInTheFuture) {
   first_machine_.get_process().resume();
   EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
   EXPECT_EQ(read_file(), "retry");
+}
+
+TEST_F(WriteFenceTest, LibraryWriteAtTheEndOfAnOutageFollowsAConcurrentChange) {
+  ASSERT_OK(run_task(first_.write_file("/file", Buffer("....."))));
+  ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
+  ASSERT_OK_AND_ASSIGN(other_file_, run_task(second_.open_file("/file")));
+  commit_other_write(4, "2");
+  start_partition();
+  simulator_.run_for(20s);
+  const ExpectedEvents events{"delegation.write_fenced"};
+  buffer_write(0, "11");
+  commit_other_write(1, "22");
+  EXPECT_OK(heal_and_flush());
+  EXPECT_EQ(read_file(), "112.2");
 }
 
 TEST_F(WriteFenceTest, RetryThatPreallocatesKeepsItsOutput) {
