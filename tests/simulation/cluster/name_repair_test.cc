@@ -363,8 +363,7 @@ TEST_P(ConcurrentWriteRepairTest, WriteDuringTheRepairIsKeptAndOtherFilesStayRea
   EXPECT_EQ(cluster.run_fsck(false)->get_violation_count(), 0);
   EXPECT_THAT(list_readable_files(cluster), testing::IsSupersetOf(readable_ids));
   if (cluster.execute(cluster.add_client(), make_full_read(file_id))->length() == 100) return;
-  EXPECT_THAT(query_saved_files(cluster, make_full_read),
-              testing::Contains(testing::Property(&Outcome::length, 100)));
+  EXPECT_THAT(query_saved_files(cluster, make_full_read), testing::Contains(testing::Property(&Outcome::length, 100)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, ConcurrentWriteRepairTest, testing::ValuesIn(list_write_delays()));
