@@ -26,3 +26,28 @@ Within each build, the order of the three p99 values is that of the syncs' p99.
 and its steal time at most 1.7%, against 10.9 ms and 0.9% in the old build's run with 37 ms. Three runs neither establish nor exclude a regression.
 
 [where-time-goes.md](where-time-goes.md) has the figures from separate machines.
+
+## The pipeline mix beside MooseFS 3.0.117
+
+A fresh machine with 32 AMD EPYC vCPUs, on a host with other tenants. Three rounds: `24c3b458` at both sizes, then at each size `d81f69e6`, MooseFS and MooseFS strict.
+Each run had a fresh cluster with 12 servers and 4 mounts, and lasted 6 s, with 64 threads (4 KiB) or 32 (1-4 MiB).
+`DURATION_SECONDS=6 compare-peers DIRECTORY SYSTEM -- --file-size SIZE --threads COUNT`. Steal time covers the whole run with its setup, summed over the vCPUs.
+
+| | hlfs `24c3b458` | hlfs `d81f69e6` | MooseFS | MooseFS strict |
+|---|---|---|---|---|
+| 4 KiB, operations/s | 10,959, 10,864, 11,607 | 12,569, 11,487, 7,057 | 19,961, 19,221, 10,749 | 2,638, 2,600, 2,000 |
+| p99, ms | 25, 23, 15 | 14, 15, 41 | 12, 13, 31 | 65, 64, 98 |
+| CPU s per 1,000 operations | 1.81, 1.84, 1.80 | 1.68, 1.82, 2.19 | 0.77, 0.76, 1.00 | 2.10, 2.24, 2.50 |
+| Steal time, s | 3, 17, 9 | 3, 3, 45 | 2, 0, 47 | 7, 0, 9 |
+| 1-4 MiB, operations/s | 981, 878, 1,015 | 1,026, 906, 971 | 1,466, 2,334, 2,819 | 341, 405, 374 |
+| p99, ms | 567, 409, 501 | 569, 362, 464 | 167, 112, 83 | 1,115, 910, 958 |
+| Written, MB/s | 255, 226, 264 | 266, 233, 250 | 404, 619, 713 | 104, 124, 115 |
+| CPU s per 1,000 operations | 11.0, 10.9, 8.3 | 8.6, 9.8, 8.8 | 13.4, 8.5, 7.0 | 13.3, 12.3, 12.7 |
+| Steal time, s | 0, 45, 10 | 3, 38, 13 | 35, 7, 4 | 9, 3, 17 |
+
+At both sizes, the new build's median rate is inside the old build's range: no measured gain.
+Within a round, `d81f69e6` has 0.60-0.66 (4 KiB) and 0.34-0.70 (1-4 MiB) times the rate of MooseFS, and 3.5-4.8 and 2.2-3.0 times that of MooseFS strict.
+hlfs and MooseFS strict had no error or wrong answer. MooseFS had one wrong link count (4 KiB, round 2).
+By default MooseFS syncs nothing and caches for a second; strict syncs and has no such caches. Both have one copy of the metadata and no TLS.
+
+With 1-4 MiB, both builds are slower than the earlier figures of `020d796` (1,315-1,696 operations/s, p99 106-148 ms). Those come from another machine; the cause was not investigated.
