@@ -1,6 +1,6 @@
 # A new schedule takes no snapshot at once
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `is_snapshot_due` compares the clock with `last_scheduled_time`, which `SnapshotCoordinator::apply_change` keeps across changes of the schedule.
 
-**Proposed fix.** Clear `last_scheduled_time` when a request changes the schedule.
+**Fix.** A request that changes the interval clears `last_scheduled_time`. One that repeats it does not, because each further snapshot would delete the oldest one.
 
 **Test.** `test_snapshot_schedule_changes.py::test_second_schedule_takes_a_snapshot_at_once`.

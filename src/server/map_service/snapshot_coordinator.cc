@@ -147,6 +147,9 @@ Task<Status> SnapshotCoordinator::apply_change(proto::SnapshotChange change) {
   HLFS_CO_TRY(validate_schedule(change.schedule()));
   co_return co_await update_map_([&](proto::ClusterMap& map) {
     if (change.has_schedule()) {
+      // A repeated request must not take a further snapshot, which would delete the oldest one.
+      if (change.schedule().interval_ms() != map.snapshot_catalog().schedule().interval_ms())
+        map.mutable_snapshot_catalog()->clear_last_scheduled_time();
       *map.mutable_snapshot_catalog()->mutable_schedule() = change.schedule();
       map.mutable_snapshot_catalog()->clear_schedule_error();
     }

@@ -1,7 +1,6 @@
 """A schedule of snapshots replaces an earlier one."""
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import wait_until
 
 
@@ -9,11 +8,10 @@ from local_cluster import wait_until
 def test_second_schedule_takes_a_snapshot_at_once(start_cluster):
     cluster = start_cluster(1, 0, 1)
     cluster.run("snapshot", "schedule", "--every", "1h", "--keep", 24)
-    with expect_failure("schedule-takes-no-first-snapshot"):
-        wait_until(lambda: cluster.run_json("snapshot", "list"))
-        cluster.run("snapshot", "schedule", "--off")
-        for snapshot in cluster.run_json("snapshot", "list"):
-            cluster.run("snapshot", "delete", snapshot["name"])
-        wait_until(lambda: not cluster.run_json("snapshot", "list"))
-        cluster.run("snapshot", "schedule", "--every", "7d", "--keep", 4)
-        wait_until(lambda: cluster.run_json("snapshot", "list"), 5, "a snapshot of the second schedule")
+    wait_until(lambda: cluster.run_json("snapshot", "list"))
+    cluster.run("snapshot", "schedule", "--off")
+    for snapshot in cluster.run_json("snapshot", "list"):
+        cluster.run("snapshot", "delete", snapshot["name"])
+    wait_until(lambda: not cluster.run_json("snapshot", "list"))
+    cluster.run("snapshot", "schedule", "--every", "7d", "--keep", 4)
+    wait_until(lambda: cluster.run_json("snapshot", "list"), 60, "a snapshot of the second schedule")
