@@ -1,6 +1,6 @@
 # The forked child of a C++ program hangs in its exit
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -9,7 +9,7 @@ Status: open
 **Cause.** From the code: `~ClientThread` and `~BlockingFile` wait for the event loop's thread, which the child lacks. Only the Python module has
 `ProcessLocal`.
 
-**Proposed fix.** Keep the fork generation in `ClientThread`. In a child, the destructors release the state without destroying it, and calls fail with
+**Fix.** `ClientThread` keeps the fork generation. In a child, the destructors release the state without destroying it, and calls fail with
 `kBadHandle`.
 
 **Test.** `test_library_process.py::test_forked_child_destroys_the_client_of_its_parent`.

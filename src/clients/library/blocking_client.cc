@@ -37,7 +37,12 @@ BlockingFile::BlockingFile(std::shared_ptr<ClientThread> thread, std::unique_ptr
     : thread_(std::move(thread)), file_(std::move(file)) {}
 
 BlockingFile::~BlockingFile() {
-  if (thread_ && file_) std::ignore = close();
+  if (!thread_ || !file_) return;
+  if (thread_->is_inherited()) {
+    std::construct_at(&file_);  // Leaks the OpenFile, whose destructor would send the parent's writes.
+  } else {
+    std::ignore = close();
+  }
 }
 
 template <class Function>

@@ -6,10 +6,12 @@
 #include <future>
 #include <system_error>
 
+#include "common/check.h"
 #include "common/log.h"
 #include "config/address_reloader.h"
 #include "event_loop/loop_thread.h"
 #include "library/exit_hook.h"
+#include "library/fork_generation.h"
 #include "network/tls_network.h"
 
 namespace hlfs {
@@ -83,6 +85,7 @@ struct ClientThread::State {
   std::optional<LoopClient> loop_client;
   LoopThread thread;
   std::optional<ExitHook> exit_hook;
+  uint64_t fork_generation = get_fork_generation();
 };
 
 ClientThread::ClientThread(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -115,6 +118,10 @@ Result<std::unique_ptr<ClientThread>> ClientThread::connect(const std::string& c
 }
 
 ClientThread::~ClientThread() {
+  if (is_inherited()) {
+    std::ignore = state_.release();  // Its buffered writes, locks and connections are the parent's.
+    return;
+  }
   state_->exit_hook.reset();
   get_loop().post([this] { state_->loop_client->tasks.cancel_all(); });
   log_lost_writes(run([this] { return get_client().shut_down(); }));
@@ -136,10 +143,15 @@ void ClientThread::run_until_finished(std::function<Task<>()> start_task) {
   future.wait();
 }
 
+bool ClientThread::is_inherited() const { return state_->fork_generation != get_fork_generation(); }
+
 Client& ClientThread::get_client() { return state_->loop_client->client; }
 
 PathClient& ClientThread::get_paths() { return state_->loop_client->paths; }
 
-EventLoop& ClientThread::get_loop() { return state_->thread.get_loop(); }
+EventLoop& ClientThread::get_loop() {
+  HLFS_CHECK(!is_inherited(), "a forked child uses the connection of its parent");
+  return state_->thread.get_loop();
+}
 
 }  // namespace hlfs

@@ -13,7 +13,7 @@
 
 namespace hlfs {
 
-// A connected Client with the thread that runs it. Thread-safe; it does not survive fork().
+// A connected Client with the thread that runs it. Thread-safe. A forked child can only destroy it.
 class ClientThread {
  public:
   // Connects to the cluster of the configuration file; an empty `config_path` selects $HLFS_CONFIG.
@@ -26,9 +26,13 @@ class ClientThread {
   void spawn(std::function<Task<>()> start_task);
 
   // The same, but blocks until the task has finished, and returns its result. Not for the client's own thread.
+  // In a forked child, it returns kBadHandle, or aborts if the task has no Result.
   template <class Function>
   auto run(Function start_task) {
     using Value = decltype(start_task().await_resume());
+    if constexpr (std::is_constructible_v<Value, Failure>) {
+      if (is_inherited()) return Value(make_error(ErrorCode::kBadHandle, "connected by the parent of this process"));
+    }
     if constexpr (std::is_void_v<Value>) {
       run_until_finished([&] { return start_task(); });
     } else {
@@ -37,6 +41,9 @@ class ClientThread {
       return std::move(*result);
     }
   }
+
+  // Whether this process is a forked child of the one that has connected, and so lacks the thread.
+  bool is_inherited() const;
 
   // For use on the client's thread, except for the methods that their headers call thread-safe.
   Client& get_client();

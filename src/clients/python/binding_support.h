@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "library/blocking_client.h"
+#include "library/fork_generation.h"
 
 namespace hlfs {
 
@@ -56,9 +57,6 @@ auto call_without_gil(Function function, py::handle path = py::none(), py::handl
   if constexpr (!std::is_same_v<decltype(result), Status>) return std::move(*result);
 }
 
-// Higher in a child than in each of its ancestors. Its process id can be one of theirs, as in another PID namespace.
-inline uint64_t fork_generation = 0;
-
 // Owns an object that needs the client's thread. A forked child has no such thread, so it neither uses nor destroys it.
 template <class T>
 class ProcessLocal {
@@ -72,7 +70,7 @@ class ProcessLocal {
     value_.reset();
   }
 
-  bool is_inherited() const { return fork_generation_ != fork_generation; }
+  bool is_inherited() const { return fork_generation_ != get_fork_generation(); }
   T& get_value() const {
     if (is_inherited())
       raise_error({ErrorCode::kBadHandle, "opened by the parent of this forked process"}, py::none(), py::none());
@@ -81,7 +79,7 @@ class ProcessLocal {
 
  private:
   std::unique_ptr<T> value_;
-  uint64_t fork_generation_ = fork_generation;
+  uint64_t fork_generation_ = get_fork_generation();
 };
 
 using ClientConnection = ProcessLocal<BlockingClient>;

@@ -321,7 +321,6 @@ PYBIND11_MODULE(_native, module) {
   module.def("read_umask", read_umask);
   stat_result_type = py::object(py::module_::import("os").attr("stat_result")).release();
   std::atexit(block_openssl_calls);
-  pthread_atfork(nullptr, nullptr, [] { ++fork_generation; });
   define_raw_file_methods(module);
   define_handle({module, "Handle"});
   py::class_<ClientConnection> connection(module, "Connection");

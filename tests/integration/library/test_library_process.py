@@ -8,7 +8,6 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, pause_processes
 
 BUILD_DIRECTORY = pathlib.Path(HLFS_BINARY).parents[1]
@@ -42,11 +41,8 @@ def test_program_stores_its_buffered_write(run_program, scenario):
 
 
 @pytest.mark.native_only
-def test_forked_child_destroys_the_client_of_its_parent(shared_cluster):
-    result = subprocess.run([BUILD_DIRECTORY / "bin/library_process", "fork", "/unused"],
-                            env=get_environment(shared_cluster), timeout=60)
-    with expect_failure("forked-child-hangs-in-exit"):
-        assert result.returncode == 0
+def test_forked_child_destroys_the_client_of_its_parent(run_program):
+    assert len(run_program(BUILD_DIRECTORY / "bin/library_process", "fork")) == 100_000
 
 
 def test_invalid_option_is_refused(run_program, capfd):

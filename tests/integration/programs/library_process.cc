@@ -23,16 +23,18 @@ hlfs::Status run_scenario(const std::string& scenario, const std::string& path) 
     std::fflush(stdout);
     std::getchar();
   }
+  HLFS_TRY_ASSIGN(hlfs::BlockingFile file, client.open_file(path, {.may_create = true}));
+  HLFS_TRY(file.write(0, std::string(100'000, 'x')));
   if (scenario == "fork") {
     if (fork() == 0) {
-      alarm(3);  // Ends a child that hangs in the destructor of `client`.
+      alarm(30);  // Ends a child that hangs in a call or in a destructor.
+      if (!hlfs::has_error(file.truncate(0), hlfs::ErrorCode::kBadHandle)) std::_Exit(1);
+      if (!hlfs::has_error(client.unlink(path), hlfs::ErrorCode::kBadHandle)) std::_Exit(1);
       return {};
     }
     int wait_status = 0;
-    std::_Exit(wait(&wait_status) > 0 && wait_status == 0 ? 0 : 1);
+    if (wait(&wait_status) < 0 || wait_status != 0) std::_Exit(1);
   }
-  HLFS_TRY_ASSIGN(hlfs::BlockingFile file, client.open_file(path, {.may_create = true}));
-  HLFS_TRY(file.write(0, std::string(100'000, 'x')));
   if (scenario == "exit") std::exit(0);
   if (scenario == "concurrent_close") {
     const auto close_and_exit = [&file] { std::_Exit(file.close() ? 0 : 1); };
