@@ -1,6 +1,8 @@
 #include "transfer/sync_symlink_guard.h"
 
 #include <algorithm>
+#include <filesystem>
+#include <numeric>
 
 namespace hlfs {
 namespace {
@@ -8,6 +10,10 @@ namespace {
 Failure make_resolution_error(const std::string& symlink_path, const std::string& reason) {
   return make_error(ErrorCode::kBusy, "nothing is deleted, because the source's symlink {} cannot be resolved: {}",
                     symlink_path, reason);
+}
+
+ptrdiff_t count_names(const std::filesystem::path& path) {
+  return std::ranges::count_if(path.relative_path(), [](const std::filesystem::path& name) { return !name.empty(); });
 }
 
 }  // namespace
@@ -118,6 +124,13 @@ void SymlinkGuard::scan_source() {
     if (!is_permanent(error.code)) record_failure(Failure(error));
   };
   if (const Status status = list_target_ancestors(); !status) return record_failure(Failure(status.error()));
+  if (!run_.source.is_local()) cluster_mounts_ = read_mount_info();
+  std::erase_if(cluster_mounts_, [](const auto& entry) { return !entry.second.is_hlfs(); });
+  if (!cluster_mounts_.empty()) {
+    const Result<ptrdiff_t> depth = measure_depth(run_.root_paths.source);
+    if (!depth) return record_failure(Failure(depth.error()));
+    source_depth_ = *depth;
+  }
   walk_directories(run_.source, run_.root_paths.source, {visit_directory, on_error}, pool_, has_failed_);
 }
 
@@ -162,9 +175,17 @@ Status SymlinkGuard::scan_symlinks(const ScanScope& scope, const TreeDirectory& 
     }
     const std::string& text = symlinks[index]->attributes.symlink_target();
     // The kernel resolves an absolute symlink of the cluster from the local root.
-    HLFS_TRY(scope.tree.is_local() || text.starts_with('/')
-                 ? protect_local_referent(resolver_.resolve_symlink(directory.path, text), origin)
-                 : protect_cluster_referent(path, origin));
+    if (scope.tree.is_local() || text.starts_with('/')) {
+      HLFS_TRY(protect_local_referent(resolver_.resolve_symlink(directory.path, text), origin));
+      continue;
+    }
+    HLFS_TRY(protect_cluster_referent(path, origin));
+    if (cluster_mounts_.empty()) continue;
+    const Result<ptrdiff_t> depth =
+        scope.origin.empty() ? source_depth_ + count_names(get_relative_path(run_.root_paths.source, directory.path))
+                             : measure_depth(directory.path);
+    HLFS_TRY(depth);
+    HLFS_TRY(protect_referents_outside_mounts(*depth, text, origin));
   }
   return {};
 }
@@ -214,6 +235,35 @@ Status SymlinkGuard::protect_cluster_referent(const std::string& path, const std
     if (child_number == inode_number) return {};
   }
   add_directory_job({run_.source, origin}, path);
+  return {};
+}
+
+// Returns the number of a directory's ancestors. Its path can contain symlinks.
+Result<ptrdiff_t> SymlinkGuard::measure_depth(std::string source_path) {
+  uint64_t child_number = 0;
+  for (ptrdiff_t depth = -1;; ++depth, source_path = join_path(source_path, "..")) {
+    HLFS_TRY_ASSIGN(const TreeEntry entry, run_.source.get_entry(source_path, FinalSymlink::kFollow));
+    const uint64_t inode_number = run_.source.get_inode_number(entry);
+    if (std::exchange(child_number, inode_number) == inode_number) return depth;
+  }
+}
+
+// In the cluster, the root is its own parent. On a mount, the relative symlink `text` in a directory with `depth`
+// ancestors continues above the mount point. No mount is accessed unless the symlink returns to it.
+Status SymlinkGuard::protect_referents_outside_mounts(ptrdiff_t depth, const std::string& text,
+                                                      const std::string& origin) {
+  const std::filesystem::path path = text;
+  for (const auto& [mount_id, mount] : cluster_mounts_) {
+    ptrdiff_t mount_depth = depth - count_names(mount.root);
+    if (mount_depth < 0) continue;
+    auto name = path.begin();
+    for (; name != path.end() && mount_depth >= 0; ++name) mount_depth += *name == ".." ? -1 : *name == "." ? 0 : 1;
+    if (mount_depth >= 0) continue;
+    const std::filesystem::path remainder =
+        std::accumulate(name, path.end(), std::filesystem::path("."), std::divides<>());
+    const std::string parent = std::filesystem::path(mount.mount_point).parent_path();
+    HLFS_TRY(protect_local_referent(resolver_.resolve_symlink(parent, remainder), origin));
+  }
   return {};
 }
 

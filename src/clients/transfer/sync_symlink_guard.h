@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "event_loop/mount_info.h"
 #include "transfer/local_path_resolver.h"
 #include "transfer/sync_run.h"
 
@@ -43,6 +44,8 @@ class SymlinkGuard {
   void add_directory_job(const ScanScope& scope, const std::string& path);
   Status scan_directory(const ScanScope& scope, const std::string& path);
   Status protect_cluster_referent(const std::string& path, const std::string& origin);
+  Result<ptrdiff_t> measure_depth(std::string source_path);
+  Status protect_referents_outside_mounts(ptrdiff_t depth, const std::string& text, const std::string& origin);
   Status protect_local_referent(const PathResolution& resolution, const std::string& origin);
   bool is_on_target_file_system(const ResolvedEntry& entry) const;
   std::optional<std::string> find_path_in_target(const ResolvedEntry& directory) const;
@@ -56,6 +59,8 @@ class SymlinkGuard {
   std::map<EntryKey, std::vector<EntryKey>> update_dependencies_;
   std::once_flag scan_flag_;
   std::set<uint64_t> ancestor_inode_numbers_;  // Of the directories above the target. Set before the scan's jobs.
+  MountsById cluster_mounts_;                  // Of any cluster, if the source is one. Set before the scan's jobs.
+  ptrdiff_t source_depth_ = 0;                 // Of the source's root. Set only with `cluster_mounts_`.
   std::atomic<bool> has_failed_ = false;
   std::mutex mutex_;                                             // Guards the next three members during the scan.
   std::map<EntryKey, std::string> protected_entries_;            // With the path of a symlink that leads there.

@@ -6,7 +6,6 @@ import subprocess
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import kill_process, wait_until
 from test_sync import Sync, sync  # noqa: F401
 
@@ -106,16 +105,20 @@ def test_sync_keeps_the_referent_of_symlinks_that_lead_to_each_others_copies(syn
     assert (sync.source / "latest").exists() and (sync.source / "alias").exists()
 
 
-def test_export_keeps_the_referent_of_a_symlink_that_leaves_its_mount(mounted_cluster, directories, tmp_path):
+@pytest.mark.parametrize("directory_name", ["", "runs/1"])
+def test_export_keeps_the_referent_of_a_symlink_that_leaves_its_mount(mounted_cluster, directories, tmp_path,
+                                                                      directory_name):
     export = Sync(mounted_cluster, tmp_path, directories[0], is_import=False)
-    for root in (export.source, export.target):
-        root.mkdir()
+    directory = export.source / directory_name
+    directory.mkdir(parents=True)
+    export.target.mkdir()
     (export.target / "genome").write_text("only copy")
-    (export.source / "latest").symlink_to(os.path.relpath(export.target / "genome", export.source))
-    assert (export.source / "latest").read_text() == "only copy"
-    export.run("--delete", check=False)
-    with expect_failure("export-deletes-behind-symlink-that-leaves-mount"):
-        assert (export.target / "genome").exists()
+    (export.target / "extra").touch()
+    (directory / "latest").symlink_to(os.path.relpath(export.target / "genome", directory))
+    assert (directory / "latest").read_text() == "only copy"
+    result = export.run("--delete", check=False)
+    assert result.returncode == 1 and "a symlink of the source leads to it" in result.stderr
+    assert (export.target / "genome").exists() and not (export.target / "extra").exists()
 
 
 def test_sync_updates_a_symlink_to_which_another_one_leads(sync):  # noqa: F811
