@@ -80,7 +80,9 @@ Status FileSynchronizer::compare_file(const SyncName& name, const Result<TreeEnt
     return {};
   }
   if (is_symlink(source->attributes) && source->attributes.symlink_target() != target->attributes.symlink_target()) {
-    HLFS_TRY(remover_.check_symlink_update(name, *source, *target));
+    const Status status = remover_.check_symlink_update(name, *source, *target);
+    run_.record_metadata_status(name.make_paths(), status);
+    if (!status) return {};
   }
   HLFS_TRY_ASSIGN(const bool is_current, is_known_current(name, *source, *target));
   if (is_current && source->attributes.link_count() <= 1 && target->attributes.link_count() <= 1) {
@@ -92,7 +94,10 @@ Status FileSynchronizer::compare_file(const SyncName& name, const Result<TreeEnt
 }
 
 Status FileSynchronizer::replace_other_type(const SyncName& name, const TreeEntry& source, const TreeEntry& target) {
-  HLFS_TRY(remover_.check_replacement(name, source, target));
+  const Status status = remover_.check_replacement(name, source, target);
+  if (!is_symlink(source.attributes)) HLFS_TRY(status);
+  run_.record_metadata_status(name.make_paths(), status);
+  if (!status || run_.defer_replacement()) return {};
   HLFS_TRY(read_expected_metadata(run_, name.make_paths().source, source));  // Reports an ACL.
   if (is_directory(target.attributes)) HLFS_TRY(remover_.remove_tree(name, target));
   add_name(name, source, is_directory(target.attributes) ? nullptr : &target, false);
@@ -338,7 +343,7 @@ void FileSynchronizer::keep_candidate(const LinkCandidate& candidate) {
   } else if (candidate.compared_change_time && !run_.options.is_dry_run) {
     status = record_comparison(candidate);
   }
-  if (!status) return run_.record_status(first.make_paths(), status);
+  if (!status) return run_.record_metadata_status(first.make_paths(), status);
   for (const SyncName& name : candidate.names) {
     run_.record_action(candidate.update ? SyncAction::kUpdate : SyncAction::kKeep, name.make_target_path().path);
   }

@@ -9,6 +9,11 @@ void SyncRun::add_job(SyncName name, std::function<Status(const SyncName&)> func
 }
 
 void SyncRun::record_status(const CopyPaths& paths, const Status& status) {
+  if (!status && !has_error(status, ErrorCode::kNoSpace)) has_failed_copy_ = true;
+  record_metadata_status(paths, status);
+}
+
+void SyncRun::record_metadata_status(const CopyPaths& paths, const Status& status) {
   if (status || progress.is_canceled) return;
   if (is_missing(status) && is_missing(source.get_entry(paths.source, FinalSymlink::kNoFollow)) && source_root) {
     has_source_changed = true;

@@ -53,9 +53,16 @@ class SyncRun {
   }
   // Runs `function` on the pool unless the sync has stopped, and records its error for `name`.
   void add_job(SyncName name, std::function<Status(const SyncName&)> function);
+  // An error may mean that the target lacks a file of the source.
   void record_status(const CopyPaths& paths, const Status& status);
+  // For a step that copies no content.
+  void record_metadata_status(const CopyPaths& paths, const Status& status);
   void record_action(SyncAction action, const std::string& target_path);
   Status get_status();
+  // An entry of the target may then be the only copy of a renamed file, so nothing is deleted.
+  bool may_lack_files() const { return has_failed_copy_ || has_source_changed; }
+  // Returns whether an entry must keep its type in this pass, which then needs a second one.
+  bool defer_replacement() { return defers_replacements && (has_deferred_replacement = true); }
 
   // Fails if two directories are one. A mount can give a directory a path in both trees.
   Status check_distinct(const CopyPaths& paths, const TreeEntry& source_directory, const TreeEntry& target_directory);
@@ -69,12 +76,13 @@ class SyncRun {
   const CopyPaths& root_paths;
   const SyncOptions& options;
   TransferProgress& progress;
-  const CopyOptions copy_options{
-      .is_recursive = true,
-      .may_replace_file_with_symlink = options.deletes_extra_entries,
-      .metadata_rule = MetadataRule::kArchive,
-      .temporary_marker = std::string(kSyncTemporaryMarker),
-      .on_error = [this](const CopyPaths& paths, const Error& error) { record_status(paths, Failure(error)); }};
+  const CopyOptions copy_options{.is_recursive = true,
+                                 .may_replace_file_with_symlink = options.deletes_extra_entries,
+                                 .metadata_rule = MetadataRule::kArchive,
+                                 .temporary_marker = std::string(kSyncTemporaryMarker),
+                                 .on_error = [this](const CopyPaths& paths, const Error& error) {
+                                   record_metadata_status(paths, Failure(error));
+                                 }};
   FileCopier files{source, target, copy_options, progress};
 
   // These five are set before the first job. See FileTree::get_cluster_identity.
@@ -84,12 +92,15 @@ class SyncRun {
   std::string target_cluster;
   Timestamp ancestor_rename_time = 0;  // The latest one of the directories above a source in the cluster.
 
+  bool defers_replacements = false;
+  std::atomic<bool> has_deferred_replacement = false;
   std::atomic<bool> has_source_changed = false;
   std::atomic<bool> is_aborted = false;
   std::atomic<bool> is_target_full = false;
   JobPool pool{options.thread_count};
 
  private:
+  std::atomic<bool> has_failed_copy_ = false;
   std::mutex mutex_;
   Status status_;  // The first error.
 };

@@ -36,7 +36,7 @@ class TreeSynchronizer {
     run_.record_status(run_.root_paths, sync_root());
     run_.pool.finish_jobs();
     files_.finish_link_groups();
-    if (run_.get_status()) check_listings();
+    if (!run_.is_stopped() && !run_.may_lack_files()) check_listings();
     if (parts_) run_.record_status(run_.root_paths, finish_removals());
     remover_.discard_extra_entries();
     parts_.reset();  // The last reference to the root's visit.
@@ -56,13 +56,22 @@ class TreeSynchronizer {
     return sum;
   }
 
+  bool is_deferred(std::string_view source_path) const {
+    while (!deferred_directories_.contains(source_path)) {
+      const size_t separator_index = source_path.rfind('/');
+      if (separator_index == std::string_view::npos) return false;
+      source_path = source_path.substr(0, separator_index);
+    }
+    return true;
+  }
+
   // If no directory has changed between its two listings, the first ones were all current at one instant.
   void check_listings() {
     std::this_thread::sleep_for(time_granularity_);
     std::atomic<size_t> hash = 0;
     const TreeVisitor visitor{
         [&](const TreeDirectory& directory, const TreeEntry& entry, const std::vector<DirectoryEntry>& children) {
-          hash += hash_listing(directory.path, entry, children);
+          if (!is_deferred(directory.path)) hash += hash_listing(directory.path, entry, children);
         },
         [&](const std::string& path, const Error& error) {
           run_.record_status({path, run_.root_paths.target}, Failure(error));
@@ -74,6 +83,11 @@ class TreeSynchronizer {
   // An extra entry can be the old name of a new copy, so it stays until that is durable. A full target needs its space.
   Status finish_removals() {
     if (run_.is_aborted || run_.progress.is_canceled) return {};
+    if (run_.may_lack_files() && (remover_.has_extra_entries() || run_.has_deferred_replacement)) {
+      return make_error(ErrorCode::kBusy, "nothing is deleted, because {}; repeat the command",
+                        run_.has_source_changed ? "the source changed meanwhile" : "a copy has failed");
+    }
+    if (run_.has_deferred_replacement) return flush_target();
     const bool needs_other_parts = options_.part_count > 1 && !options_.is_dry_run && !run_.is_target_full;
     if (needs_other_parts && !run_.get_status()) return {};
     if (needs_other_parts || remover_.has_extra_entries()) HLFS_TRY(flush_target());
@@ -119,6 +133,11 @@ class TreeSynchronizer {
     if (is_listed_in_target) target = target_.open_child(parent->target, name.name, FinalSymlink::kNoFollow);
     if (target && !is_directory(target->attributes)) {
       HLFS_TRY(remover_.check_replacement(name, source, *target));
+      if (run_.defer_replacement()) {
+        const std::lock_guard lock(mutex_);
+        deferred_directories_.insert(paths.source);
+        return {};
+      }
       const Status status = remover_.remove_tree(name, *target);
       // Another part may have replaced it.
       if (!has_error(status, ErrorCode::kUnexpectedFile) && !has_error(status, ErrorCode::kIsDirectory)) {
@@ -216,7 +235,7 @@ class TreeSynchronizer {
       if (run_.is_stopped()) return;
       const bool needs_metadata = (finished->is_modified || action != SyncAction::kKeep) && !options_.is_dry_run;
       const Status status = needs_metadata ? target_.set_directory_metadata(finished->target, metadata) : Status();
-      run_.record_status({finished->source.path, finished->target.path}, status);
+      run_.record_metadata_status({finished->source.path, finished->target.path}, status);
       if (status) run_.record_action(action, finished->target.path);
     });
   }
@@ -301,7 +320,8 @@ class TreeSynchronizer {
   FileSynchronizer files_{run_, remover_};
   std::optional<PartRecords> parts_;  // Set before the first job.
   std::atomic<size_t> listings_hash_ = 0;
-  std::mutex mutex_;  // Guards the next two members while jobs run.
+  std::mutex mutex_;  // Guards the next three members while the jobs of the first walk run.
+  std::set<std::string, std::less<>> deferred_directories_;  // Of the source. The first walk does not list them.
   Duration time_granularity_{};
   std::map<uint64_t, TreeDirectory> target_file_systems_;  // By device.
 };
@@ -310,7 +330,31 @@ class TreeSynchronizer {
 
 Status sync_trees(FileTree& source, FileTree& target, const CopyPaths& paths, const SyncOptions& options,
                   TransferProgress& progress) {
-  SyncRun run(source, target, paths, options, progress);
+  std::mutex mutex;
+  std::set<std::string> failed_paths;
+  SyncOptions pass_options = options;
+  pass_options.on_error = [&](const CopyPaths& error_paths, const Error& error) {
+    if (options.on_error) options.on_error(error_paths, error);
+    const std::lock_guard lock(mutex);
+    if (options.deletes_extra_entries) failed_paths.insert(error_paths.source);
+  };
+  {
+    SyncRun run(source, target, paths, pass_options, progress);
+    run.defers_replacements = !options.is_dry_run;
+    Status status = TreeSynchronizer(run).sync_all();
+    if (!run.has_deferred_replacement || run.may_lack_files() || run.is_aborted || progress.is_canceled) return status;
+    if (!run.is_target_full) pass_options.compares_content = false;
+  }
+  // An entry that changes its type can be the old name of a new copy too. The second pass replaces it, and decides its
+  // hard links. It reports nothing that the first one has reported.
+  pass_options.on_unsupported_xattr = nullptr;
+  pass_options.on_action = [&](SyncAction action, const std::string& target_path) {
+    if (options.on_action && action != SyncAction::kKeep) options.on_action(action, target_path);
+  };
+  pass_options.on_error = [&](const CopyPaths& error_paths, const Error& error) {
+    if (options.on_error && !failed_paths.contains(error_paths.source)) options.on_error(error_paths, error);
+  };
+  SyncRun run(source, target, paths, pass_options, progress);
   return TreeSynchronizer(run).sync_all();
 }
 

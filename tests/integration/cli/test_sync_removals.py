@@ -325,6 +325,52 @@ def test_sync_deletes_the_old_name_of_a_tree_after_its_copy(sync):  # noqa: F811
     sync.check_trees()
 
 
+@pytest.mark.parametrize("name", ["runs", "sparse"])
+def test_sync_replaces_the_old_name_with_a_symlink_after_its_copy(sync, name):  # noqa: F811
+    sync.run()
+    (sync.source / name).rename(sync.source / "zz")
+    (sync.source / name).symlink_to("zz")
+    lines = [line.split() for line in sync.run("--delete", "-v", "-j", "1").stdout.splitlines()[:-1]]
+    is_new_name = ["/zz" in path for action, path in lines if action != "update"]
+    assert is_new_name == sorted(is_new_name, reverse=True) and len(set(is_new_name)) == 2
+    sync.check_trees()
+
+
+def test_sync_replaces_a_file_with_a_directory_after_its_copy(sync):  # noqa: F811
+    sync.run()
+    (sync.source / "sparse").rename(sync.source / "empty/renamed")
+    (sync.source / "sparse").mkdir()
+    os.link(sync.source / "empty/renamed", sync.source / "sparse/link")
+    lines = [line.split() for line in sync.run("--delete", "-v", "-j", "1").stdout.splitlines()[:-1]]
+    assert [path for action, path in lines if action != "update"][0].endswith("empty/renamed")
+    sync.check_trees()
+
+
+def test_sync_deletes_nothing_after_a_rename_in_its_source(sync):  # noqa: F811
+    (sync.source / "z").mkdir()
+    (sync.source / "z/result").write_text("only copy")
+    sync.run()
+    create_output_files(sync.source / "many")
+    with pause_sync(sync, sync.target / "many", "--delete") as outcome:
+        (sync.source / "z/result").rename(sync.source / "result")
+    assert outcome[0] == 1 and "nothing is deleted" in outcome[1]
+    assert (sync.target / "z/result").read_text() == "only copy"
+    sync.run("--delete")
+    sync.check_trees()
+
+
+def test_sync_deletes_nothing_after_a_failed_copy(mounted_cluster, directories, tmp_path, mount_directory):
+    export = Sync(mounted_cluster, tmp_path, directories[0], is_import=False)
+    for root in (export.source, export.target):
+        (root / "published").mkdir(parents=True)
+    mount_directory("-t", "tmpfs", "-o", "ro", "none", export.target / "published")
+    (export.source / "published/result").write_text("content")
+    (export.target / "result").write_text("content")
+    result = export.run("--delete", check=False)
+    assert result.returncode == 1 and "nothing is deleted" in result.stderr
+    assert (export.target / "result").exists()
+
+
 def test_sync_keeps_a_file_that_has_replaced_an_examined_one(sync):  # noqa: F811
     sync.run()
     (sync.target / "extra").write_text("examined")
