@@ -410,7 +410,7 @@ Task<Status> Client::flush_files() { return state_->files.flush_files(); }
 
 Status Client::check_lost_writes() const { return state_->files.get_lost_writes().get_status(); }
 
-bool Client::is_write_buffer_full() const { return state_->files.is_write_buffer_full(); }
+size_t Client::get_free_write_buffer_bytes() const { return state_->files.get_free_write_buffer_bytes(); }
 
 ScopeGuard Client::suspend_write_limit() { return state_->files.suspend_write_limit(); }
 

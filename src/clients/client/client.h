@@ -138,7 +138,7 @@ class Client {
   Task<Status> flush_files();
   // Fails if a write with a delegation was ever lost.
   Status check_lost_writes() const;
-  bool is_write_buffer_full() const;
+  size_t get_free_write_buffer_bytes() const;
   // Writes do not wait for buffer space until the result is destroyed.
   ScopeGuard suspend_write_limit();
   // Null removes the observer.

@@ -47,6 +47,9 @@ class FileTable {
   bool has_newer_write(const Attributes& attributes);
 
   bool is_write_buffer_full() const { return buffered_bytes_ >= session_.get_options().write_buffer_bytes; }
+  size_t get_free_write_buffer_bytes() const {
+    return is_write_buffer_full() ? 0 : session_.get_options().write_buffer_bytes - buffered_bytes_;
+  }
   ScopeGuard suspend_write_limit();
 
   ContentCache& get_contents() { return contents_; }

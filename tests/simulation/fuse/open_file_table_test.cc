@@ -181,6 +181,51 @@ TEST_F(OpenFileTableTest, ErrorOfADividedAppendStaysUntilFsync) {
   EXPECT_OK(run_task(open_files_.flush(handle, /*lock_owner=*/1)));
 }
 
+// Each of 80 files gets the first byte of a write of 4 MiB, whose caller keeps the inode's lock.
+class CollectedWriteTest : public OpenFileTableTest {
+ protected:
+  // 16 reservations, and two copies of each further write in the client's 256 MiB.
+  static constexpr size_t kAdmittedCount = 16 + 32;
+
+  CollectedWriteTest() {
+    for (size_t index = 0; index < statuses_.size(); ++index) {
+      Node& node = create_file(std::to_string(index));
+      handles_.push_back(&open_file(node));
+      kernel_cache_.locked_node_ids.insert(node.id);
+    }
+    processes_.call = {SYS_write, {0, 0, kTransferBlockBytes}};
+    for (size_t index = 0; index < statuses_.size(); ++index) {
+      writes_.spawn(store_result(
+          open_files_.serve_write({}, *handles_[index], 0, Buffer("x"), O_RDWR, TransferMode::kPageCache),
+          statuses_[index]));
+    }
+  }
+
+  size_t count_collected_writes() const {
+    return std::ranges::count_if(handles_, [](FileHandle* handle) { return !!handle->open_node.divided_append; });
+  }
+
+  std::vector<FileHandle*> handles_;
+  std::array<std::optional<Status>, 80> statuses_;
+  TaskScope writes_;
+};
+
+TEST_F(CollectedWriteTest, MemoryIsBoundedWhileAWriteWaitsForTheClusterBesideAnEmptyBuffer) {
+  cluster_.get_network().isolate(first_machine_.get_process());
+  simulator_.run_for(kDeadlockTimeout * 3 / 2);
+  EXPECT_EQ(count_collected_writes(), kAdmittedCount);
+  simulator_.run_for(kDeadlockTimeout / 4);
+  handles_.front()->file->require_delegation(proto::DELEGATION_MODE_BUFFERING);  // Without it, the write must commit.
+  writes_.spawn(handles_.front()->open_node.finish_divided_append());
+  simulator_.run_for(3 * kDeadlockTimeout);
+  EXPECT_EQ(count_collected_writes(), kAdmittedCount);
+}
+
+TEST_F(CollectedWriteTest, OneWritePerTimeoutContinuesWhileAllOthersWaitForTheKernel) {
+  simulator_.run_for(kDeadlockTimeout * 7 / 2);
+  EXPECT_EQ(count_collected_writes(), kAdmittedCount + 2);
+}
+
 TEST_F(OpenFileTableTest, AllocationDoesNotWaitForALowerSize) {
   FileHandle& handle = open_file(create_file("file"));
   kernel_cache_.cached_size = 4;

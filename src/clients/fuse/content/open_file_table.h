@@ -110,6 +110,7 @@ class OpenFileTable : private FileObserver {
                                     Buffer data, int flags);
   Task<Status> acknowledge_stored_part(FileHandle& handle, UnfinishedWrite write, size_t length);
   Task<ScopeGuard> reserve_append_bytes(size_t length);
+  bool may_borrow_append_bytes();
   Task<> store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode, ScopeGuard reservation);
   OpenNode* find_open_node(FileId file_id) const;
   Task<bool> may_keep_mapped_pages(FileId file_id);
@@ -125,6 +126,8 @@ class OpenFileTable : private FileObserver {
   TruncationTracker truncations_{client_};
   Semaphore divided_append_bytes_{kDividedAppendBytes};
   Semaphore reservation_mutex_{1};
+  size_t borrowed_append_bytes_ = 0;  // Of the writes that have not waited for divided_append_bytes_.
+  Instant borrow_time_;               // Of the latest one.
   WriterTracker writers_;
   uint32_t protocol_version_ = 0;
   bool is_stopping_ = false;

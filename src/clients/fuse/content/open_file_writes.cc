@@ -208,8 +208,8 @@ Task<Status> OpenFileTable::acknowledge_stored_part(FileHandle& handle, Unfinish
   co_return {};
 }
 
-// The holders may wait for a page that this write has locked, or for one unreachable shard. So the wait has a timeout,
-// unless each write would wait for the client's buffer anyway.
+// The holders may wait for a page that this write has locked, or for one unreachable shard. So after a timeout, the
+// write may borrow its memory instead.
 Task<ScopeGuard> OpenFileTable::reserve_append_bytes(size_t length) {
   std::optional<ScopeGuard> reservation;
   Notifier acquired;
@@ -219,8 +219,23 @@ Task<ScopeGuard> OpenFileTable::reserve_append_bytes(size_t length) {
   do {
     if (!reservation) co_await wait_with_timeout(client_.get_runtime(), acquired, kDeadlockTimeout);
     if (reservation) co_return std::move(*reservation);
-  } while (client_.is_write_buffer_full());
-  co_return ScopeGuard();
+  } while (!may_borrow_append_bytes());
+  const size_t byte_count = 2 * length;  // The parts, and their copy for the client.
+  borrowed_append_bytes_ += byte_count;
+  borrow_time_ = get_time();
+  co_return ScopeGuard([this, byte_count] { borrowed_append_bytes_ -= byte_count; });
+}
+
+// The limit is the free space of the client's buffer. Beyond it, one write per timeout continues while all holders wait
+// for the kernel, because they may still wait for that write.
+bool OpenFileTable::may_borrow_append_bytes() {
+  const size_t free_bytes = client_.get_free_write_buffer_bytes();
+  if (borrowed_append_bytes_ < free_bytes) return true;
+  const auto is_storing_parts = [](const auto& entry) {
+    return entry.second->divided_append && entry.second->divided_append->has_ended.is_ready();
+  };
+  return free_bytes != 0 && get_time() >= borrow_time_ + kDeadlockTimeout &&
+         std::ranges::none_of(open_nodes_, is_storing_parts);
 }
 
 Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, int flags, TransferMode mode,
