@@ -84,6 +84,11 @@ FileId get_renamed_or_removed_id(const Request& request) {
   return FileId{request.message.has_rename() ? request.message.rename().file_id() : request.message.remove().file_id()};
 }
 
+bool has_renamed_or_removed_directory(const Request& request) {
+  return get_renamed_or_removed_id(request) != 0 &&
+         (request.message.remove().is_directory() || request.reply.attributes().type() == proto::FILE_TYPE_DIRECTORY);
+}
+
 // A request that has failed inside this shard has had no effect, whatever became of the shard's own requests.
 Error make_definite_error(Error error) {
   if (is_outcome_unknown(error.code) || error.code == ErrorCode::kUnreachable || error.code == ErrorCode::kNotLeader) {
@@ -214,6 +219,8 @@ class ShardService::Implementation {
     if (is_foreground_request(request)) limits.record_request(start_time + latency);
     statistics_.record_latency(request.message.operation_case(), latency);
     if (request.reply.has_error()) statistics_.record_error(static_cast<ErrorCode>(request.reply.error().code()));
+    if (has_renamed_or_removed_directory(request))
+      co_await shard_.leases.wait_for_former_observers(request.message.request_id().is_repeat());
     if (const FileId file_id = get_renamed_or_removed_id(request); shard_.leases.has_observers(file_id)) {
       co_await shard_.leases.announce_change(file_id, request.message.client_id());
     }

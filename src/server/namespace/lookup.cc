@@ -25,8 +25,7 @@ void reply_with_name(NamespaceShard& shard, Request& request, FileId directory_i
     request.reply.mutable_lookup()->set_name(parse_name_key(key).name);
     return false;
   });
-  if (request.reply.lookup().lease_ms() == 0)
-    shard.leases.add_observer(directory_id, request.message.client_id(), request.call.get_channel());
+  shard.leases.add_observer(directory_id, request.message.client_id(), request.call.get_channel());
 }
 
 // A GetAttributes has merged the home's own change.

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kAnnouncementTimeout = 6s;
 constexpr Duration kProbeInterval = 50ms;
 constexpr Duration kProbeTimeout = 250ms;
+// A client with an unanswered request probes for a new leader every 200 ms, and repeats a refused one within 100 ms.
+constexpr Duration kObserverGracePeriod = 400ms;
 // Keeps the export below 2 MiB.
 constexpr int kMaximumExportedLeaseCount = 65536;
 
@@ -26,6 +28,7 @@ LeaseTable::LeaseTable(Runtime& runtime, RpcEndpoint& rpc, const Leadership& lea
       remote_leases_(remote_leases),
       lease_duration_(lease_duration),
       inherited_expiry_(leadership.get_predecessor_contact_time() + (may_have_inherited_leases ? lease_duration : 0s)),
+      observer_deadline_(runtime.get_time() + (may_have_inherited_leases ? kObserverGracePeriod : 0s)),
       expiry_timer_(runtime) {}
 
 Duration LeaseTable::compute_lease_duration() const {
@@ -98,6 +101,12 @@ void LeaseTable::import_leases(const proto::LeaseList& list, ClientChannels& cha
 void LeaseTable::add_observer(FileId directory_id, uint64_t client_id, const ChannelHandle& channel) {
   observers_[directory_id][client_id] = {channel, runtime_.get_time() + lease_duration_};
   schedule_expiry();
+}
+
+Task<> LeaseTable::wait_for_former_observers(bool is_repeat) {
+  const bool has_imported_leases = client_channels_ != nullptr;
+  const Duration delay = observer_deadline_ - runtime_.get_time();
+  if (delay > 0s && (is_repeat || !has_imported_leases)) co_await sleep_for(runtime_, delay);
 }
 
 Task<> LeaseTable::announce_change(FileId directory_id, uint64_t client_id) {

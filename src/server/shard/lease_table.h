@@ -57,12 +57,15 @@ class LeaseTable {
   // `channels` must outlive the table.
   void import_leases(const proto::LeaseList& list, ClientChannels& channels);
 
-  // For a client that has read the directory's name without a lease, and so expects it to change.
+  // For a client that has read the directory's name, and so expects it to change or is reacting to a change.
   void add_observer(FileId directory_id, uint64_t client_id, const ChannelHandle& channel);
   bool has_local_observers(FileId directory_id) const { return observers_.contains(directory_id); }
   bool has_observers(FileId directory_id) {
     return directory_id != 0 && (has_local_observers(directory_id) || remote_leases_.has_observers(directory_id));
   }
+  // Precedes announce_change() at the start of a term, until the observers of the preceding one have found this leader.
+  // After an import, only a repeated request can have had observers that hold no lease.
+  Task<> wait_for_former_observers(bool is_repeat);
   // After the rename or removal by `client_id`: waits until the other running observers have reacted to it.
   Task<> announce_change(FileId directory_id, uint64_t client_id);
 
@@ -89,6 +92,7 @@ class LeaseTable {
   RemoteLeases& remote_leases_;
   Duration lease_duration_;
   Instant inherited_expiry_;
+  Instant observer_deadline_;
   ClientChannels* client_channels_ = nullptr;  // For the imported leases, which have no channel.
   boost::unordered_map<FileId, Directory> directories_;
   boost::unordered_map<FileId, std::map<uint64_t, Lease>> observers_;  // By directory and client.

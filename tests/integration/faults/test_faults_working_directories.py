@@ -42,5 +42,6 @@ def test_working_directory_follows_a_move_after_a_slow_election(start_cluster):
                 time.sleep(OUTAGE_SECONDS)
             outdated_count = list(results).count(False)
         wait_until(lambda: all(map(is_path_current, range(DIRECTORY_COUNT))))
-    with expect_failure("getcwd-after-failover", is_intermittent=True):
+    # Only on a machine that delays the mount's request to the new leader by 400 ms.
+    with expect_failure("getcwd-on-a-late-mount", is_intermittent=True):
         assert outdated_count == 0

@@ -620,6 +620,48 @@ TEST_F(HomeFailoverTest, RemoteRenameReturnsAfterTheEntryHasMoved) {
   }
 }
 
+TEST_F(HomeFailoverTest, RemoteRenameWaitsForTheMountAfterAnElectionThatOutlastsTheLeases) {
+  kernel_cache_.resolve_names = [this](std::vector<std::string> names) { return resolve_for_repair(names.at(0)); };
+  for (int index = 0; index < 12; ++index) {
+    const std::string name = "run" + std::to_string(index);
+    const size_t home_index = get_birth_shard(FileId{create_remotely(name)});
+    const NodeId node_id = resolve_name(name);
+    change_directory(node_id);
+    for (size_t server = 0; server < cluster_.get_server_count(); ++server)
+      cluster_.get_server(server).get_process().pause();
+    cluster_.get_simulator().run_for(2500ms + index * 70ms);
+    cluster_.heal_faults();
+    cluster_.get_server(home_index).get_process().pause();
+    rename_remotely(name, name + "-done");
+    EXPECT_EQ(file_system_.get_state().nodes.get_node(node_id).name.name, name + "-done");
+    cluster_.heal_faults();
+    cluster_.get_simulator().run_for(30s);  // The server leads its shard again.
+  }
+}
+
+TEST_F(HomeFailoverTest, NewLeaderAnnouncesARepeatedRenameToAMountWhoseRepairIsBlocked) {
+  const FileId directory_id{create_remotely("run")};
+  const NodeId node_id = resolve_name("run");
+  change_directory(node_id);
+  const Future<bool> is_unblocked;
+  kernel_cache_.resolve_names = [&](std::vector<std::string> names) -> Task<bool> {
+    co_await is_unblocked.get_value();
+    co_return co_await resolve_for_repair(names.at(0));
+  };
+  std::optional<Result<Attributes>> renamed;
+  TaskScope scope;
+  scope.spawn(store_result(other_.rename({kRootId, "run"}, {kRootId, "done"}), renamed));
+  cluster_.get_simulator().run_for(100ms);
+  ASSERT_EQ(find_file_id("done"), directory_id);
+  cluster_.get_server(get_birth_shard(directory_id)).get_process().pause();
+  cluster_.get_simulator().run_for(4s);
+  EXPECT_FALSE(renamed);
+  is_unblocked.set_value(true);
+  cluster_.run_task(scope.wait_until_empty());
+  EXPECT_OK(*renamed);
+  EXPECT_EQ(file_system_.get_state().nodes.get_node(node_id).name.name, "done");
+}
+
 TEST_F(NameRaceTest, UnmountEndsTheWaitOfARemoteRename) {
   const ExpectedEvents events{"lease.change_announced"};
   create_remotely("run");

@@ -11,8 +11,8 @@ namespace {
 
 // A lease is renewed if it was used during its latest second.
 constexpr Duration kMaintenanceInterval = 500ms;
-// A new leader announces a move only to the mounts that have asked it before the inherited leases expired. So a check
-// starts before the expiry, if the renewal is overdue.
+// A new leader announces a move only to the mounts that have asked it in time. So a check starts before the expiry of
+// the lease, if the renewal is overdue.
 constexpr Duration kMaximumExpiryMargin = 400ms;
 constexpr int kLeaseDurationPerMargin = 4;
 // Bounds the rate of start_checks() while many leases expire.
@@ -22,6 +22,7 @@ constexpr int kAgePerPollInterval = 8;
 constexpr Duration kMinimumPollInterval = 200us;
 constexpr Duration kMaximumPollInterval = 1s;
 constexpr Duration kRetryInterval = 1ms;
+constexpr Duration kObservationInterval = 100ms;
 // The request itself may hold a lock that the repair waits for.
 constexpr Duration kAttemptTimeout = 250ms;
 constexpr Duration kParentTimeout = 1s;
@@ -36,6 +37,14 @@ Task<> maintain_leases(Runtime& runtime, PathMonitor& monitor) {
   while (true) {
     co_await sleep_for(runtime, kMaintenanceInterval);
     monitor.start_checks();
+  }
+}
+
+// A new leader of the directory's home must learn that a repair is running, also while that repair is blocked.
+Task<> observe_directory(Client& client, FileId directory_id) {
+  while (true) {
+    co_await sleep_for(client.get_runtime(), kObservationInterval);
+    std::ignore = co_await client.get_directory_name(directory_id);
   }
 }
 
@@ -154,6 +163,8 @@ Task<bool> PathMonitor::detect_move(NodeId node_id, Check& check) {
 
 Task<bool> PathMonitor::attempt_repair(NodeId node_id, Check& check) {
   check.is_refused = false;
+  TaskScope observation;
+  if (const Node* node = nodes_.find_node(node_id)) observation.spawn(observe_directory(client_, node->file_id));
   const RepairResult result = co_await repair_.move_entry(node_id);
   check.is_deferred = result == RepairResult::kDeferred;
   check.is_refused = result == RepairResult::kRefused;
