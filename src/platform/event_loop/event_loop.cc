@@ -221,6 +221,8 @@ void EventLoop::post(Callback callback) {
   state_->wake();
 }
 
+int EventLoop::get_wakeup_descriptor() const { return state_->wakeup_descriptor.get_value(); }
+
 void EventLoop::enable_busy_polling() {
   if (has_spare_processors()) state_->poll_policy = BusyPollPolicy(kBusyPollLimit);
 }

@@ -46,6 +46,8 @@ class EventLoop final : public Runtime {
   void stop();
   // Calls `callback` from the loop, in the order of the calls. A batch of calls costs one wakeup.
   void post(Callback callback);
+  // The only descriptor that post() uses.
+  int get_wakeup_descriptor() const;
 
   // With spare processors and under a high load, the loop polls before it sleeps (BusyPollPolicy).
   void enable_busy_polling();

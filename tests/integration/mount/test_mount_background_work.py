@@ -36,10 +36,16 @@ os.execvp(sys.argv[1], sys.argv[1:])
 
 
 def has_open_directory(pid: int, name: str) -> bool:
-    for link in pathlib.Path(f"/proc/{pid}/fd").iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            if link.readlink().name == name:
-                return True
+    """Some threads have their own descriptor table. Those with the same descriptors as the process share its table."""
+    shared_descriptors = os.listdir(f"/proc/{pid}/fd")
+    for directory in pathlib.Path(f"/proc/{pid}/task").glob("*/fd"):
+        descriptors = os.listdir(directory)
+        if descriptors == shared_descriptors and directory.parent.name != str(pid):
+            continue
+        for descriptor in descriptors:
+            with contextlib.suppress(FileNotFoundError):
+                if (directory / descriptor).readlink().name == name:
+                    return True
     return False
 
 

@@ -195,9 +195,9 @@ class CollectedWriteTest : public OpenFileTableTest {
     }
     processes_.call = {SYS_write, {0, 0, kTransferBlockBytes}};
     for (size_t index = 0; index < statuses_.size(); ++index) {
-      writes_.spawn(store_result(
-          open_files_.serve_write({}, *handles_[index], 0, Buffer("x"), O_RDWR, TransferMode::kPageCache),
-          statuses_[index]));
+      writes_.spawn(
+          store_result(open_files_.serve_write({}, *handles_[index], 0, Buffer("x"), O_RDWR, TransferMode::kPageCache),
+                       statuses_[index]));
     }
   }
 

@@ -1,4 +1,4 @@
-// Aborts the kernel's connection if this process is killed while one of its threads waits in the kernel.
+// Aborts the kernel's connection if this process is killed or crashes while one of its threads waits in the kernel.
 //
 // An invalidation waits, uninterruptibly, for the pages of unanswered reads. That thread keeps /dev/fuse open, and only
 // closing it would fail those reads. So the process would never end, and every user of the mount would hang.

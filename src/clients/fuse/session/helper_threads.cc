@@ -11,6 +11,7 @@
 #include <boost/asio/post.hpp>
 #include <cstring>
 #include <deque>
+#include <optional>
 #include <system_error>
 #include <thread>
 
@@ -26,11 +27,19 @@ constexpr size_t kThreadBatchSize = 64;
 constexpr size_t kInitialThreadCount = 8;
 constexpr Duration kBlockedCheckInterval = 20ms;
 
+// Gives the calling thread its own descriptor table, with only `kept_descriptor`.
+void unshare_descriptors(int kept_descriptor) {
+  if (close_range(kept_descriptor + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
+  for (int descriptor = 0; descriptor < kept_descriptor; ++descriptor) close(descriptor);
+}
+
 class HelperThread {
  public:
-  explicit HelperThread(boost::asio::io_context& queue)
-      : thread_([this, &queue] {
+  // With `kept_descriptor`, the thread has a private descriptor table.
+  HelperThread(boost::asio::io_context& queue, std::optional<int> kept_descriptor)
+      : thread_([this, &queue, kept_descriptor] {
           stat_file_ = FileDescriptor(open("/proc/thread-self/stat", O_RDONLY | O_CLOEXEC));
+          if (kept_descriptor) unshare_descriptors(*kept_descriptor);
           is_started_ = true;
           queue.run();
         }) {}
@@ -55,8 +64,9 @@ struct HelperThreads::ThreadPool {
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard{queue.get_executor()};
 };
 
-HelperThreads::HelperThreads(EventLoop& loop) : loop_(loop), threads_(std::make_unique<ThreadPool>()) {
-  while (threads_->threads.size() < kInitialThreadCount) threads_->threads.emplace_back(threads_->queue);
+HelperThreads::HelperThreads(EventLoop& loop, DescriptorTable descriptor_table)
+    : loop_(loop), descriptor_table_(descriptor_table), threads_(std::make_unique<ThreadPool>()) {
+  while (threads_->threads.size() < kInitialThreadCount) add_thread();
 }
 
 HelperThreads::~HelperThreads() = default;
@@ -80,10 +90,16 @@ void HelperThreads::schedule_check() {
   });
 }
 
+void HelperThreads::add_thread() {
+  std::optional<int> kept_descriptor;
+  if (descriptor_table_ == DescriptorTable::kPrivate) kept_descriptor = loop_.get_wakeup_descriptor();
+  threads_->threads.emplace_back(threads_->queue, kept_descriptor);
+}
+
 void HelperThreads::add_threads(size_t maximum_thread_count) {
   try {
     while (threads_->threads.size() < std::min(running_count_, maximum_thread_count)) {
-      threads_->threads.emplace_back(threads_->queue);
+      add_thread();
       is_at_thread_limit_ = false;
     }
   } catch (const std::system_error&) {

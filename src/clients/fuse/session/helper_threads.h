@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <memory>
 #include <type_traits>
@@ -13,8 +14,15 @@ namespace hlfs {
 // Runs system calls that may block until the loop has answered a request.
 class HelperThreads {
  public:
+  enum class DescriptorTable : uint8_t {
+    kShared,
+    // A blocked thread keeps no file of the process open. A function reaches those through /proc/self/fd, and must
+    // neither receive nor return a descriptor.
+    kPrivate,
+  };
+
   // Like std::thread, it throws without resources.
-  explicit HelperThreads(EventLoop& loop);
+  explicit HelperThreads(EventLoop& loop, DescriptorTable descriptor_table = DescriptorTable::kShared);
   ~HelperThreads();
 
   // Returns the result of `function`, or the default value of its type after stop. The function outlives a canceled
@@ -44,9 +52,11 @@ class HelperThreads {
 
   Task<> run_function(std::function<void()> function);
   void schedule_check();
+  void add_thread();
   void add_threads(size_t maximum_thread_count);
 
   EventLoop& loop_;
+  DescriptorTable descriptor_table_;
   bool is_stopped_ = false;
   bool is_at_thread_limit_ = false;
   size_t running_count_ = 0;

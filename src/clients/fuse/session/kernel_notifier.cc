@@ -24,11 +24,7 @@ constexpr Duration kRepairMountLifetime = 100ms;
 // No reply follows a notification that the kernel has refused.
 constexpr Duration kRetrievalTimeout = 10s;
 
-// Lets a helper thread take the reference from all copies of its function, so that the loop never closes the mount.
-auto share_reference(std::shared_ptr<FileDescriptor> mount) {
-  return std::make_shared<std::shared_ptr<FileDescriptor>>(std::move(mount));
-}
-
+// For a descriptor of the process's shared table.
 std::string get_descriptor_path(const FileDescriptor& file) {
   return "/proc/self/fd/" + std::to_string(file.get_value());
 }
@@ -51,6 +47,7 @@ void KernelNotifier::start(fuse_session* session, RequestContext& context, const
 
 Task<> KernelNotifier::stop() {
   session_ = nullptr;
+  co_await path_threads_.stop();
   co_await threads_.stop();
   co_await page_threads_.stop();
 }
@@ -107,7 +104,7 @@ Task<> KernelNotifier::invalidate_entries(std::vector<std::pair<NodeId, std::str
 Task<> KernelNotifier::revalidate_entry(NodeAddress parent, std::string name) {
   if (!detached_mount_) detached_mount_ = co_await threads_.run([this] { return clone_mount(mount_point_, device_); });
   const std::string root_path = detached_mount_->is_open() ? get_descriptor_path(*detached_mount_) : mount_point_;
-  Task<> task = threads_.run([this, root_path, parent = std::move(parent), name = std::move(name)] {
+  Task<> task = path_threads_.run([this, root_path, parent = std::move(parent), name = std::move(name)] {
     if (!is_at_mount_point()) return;
     context_->revalidating_thread_id = gettid();
     const FileDescriptor directory = open_address(parent, root_path);
@@ -129,11 +126,13 @@ Task<> KernelNotifier::cancel_revalidation_after_unmount() {
   }
 }
 
+Task<> KernelNotifier::finish_revalidations() { return close_mount(detached_mount_); }
+
 // After an umount, this close shuts the file system down, which may wait for requests.
-Task<> KernelNotifier::finish_revalidations() {
-  if (!detached_mount_) co_return;
-  const auto mount = std::make_shared<FileDescriptor>(*std::exchange(detached_mount_, {}));
-  Task<> task = threads_.run([mount] { *mount = FileDescriptor(); });
+Task<> KernelNotifier::close_mount(std::optional<FileDescriptor>& mount) {
+  if (!mount) co_return;
+  const auto file = std::make_shared<FileDescriptor>(*std::exchange(mount, {}));
+  Task<> task = threads_.run([file] { *file = FileDescriptor(); });
   co_await task;
 }
 
@@ -144,7 +143,7 @@ Task<> KernelNotifier::delete_entry(NodeId parent_id, std::string name, NodeId n
 }
 
 Task<bool> KernelNotifier::retain_inode(NodeId node_id) {
-  return threads_.run([this, node_id] {
+  return path_threads_.run([this, node_id] {
     if (!is_at_mount_point()) return false;
     const std::string alias = context_->aliases.add_alias(node_id, NodeAliases::get_retaining_name(node_id));
     const FileDescriptor file(open((mount_point_ + "/" + alias).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
@@ -160,15 +159,15 @@ Task<bool> KernelNotifier::wait_for_lock(NodeId node_id) {
 }
 
 Task<bool> KernelNotifier::resolve_path(std::vector<std::string> names) {
+  const ScopeGuard lock = co_await repair_mount_mutex_.acquire();
   // Another client's rename waits for this call, but not as long as a user's new namespaces can take.
   if (!repair_mount_ && geteuid() == 0) {
-    FileDescriptor mount = co_await threads_.run([this] { return clone_mount(mount_point_, device_); });
-    repair_mount_ = std::make_shared<FileDescriptor>(std::move(mount));
+    repair_mount_ = co_await threads_.run([this] { return clone_mount(mount_point_, device_); });
     repair_mount_release_.spawn(release_repair_mount());
   }
-  Task<bool> task = threads_.run([this, reference = share_reference(repair_mount_), names = std::move(names)] {
-    const std::shared_ptr<FileDescriptor> mount = std::move(*reference);
-    const std::string root_path = mount && mount->is_open() ? get_descriptor_path(*mount) + "/" : mount_point_;
+  const std::string root_path =
+      repair_mount_ && repair_mount_->is_open() ? get_descriptor_path(*repair_mount_) + "/" : mount_point_;
+  Task<bool> task = path_threads_.run([this, root_path, names = std::move(names)] {
     context_->resolving_thread_id = gettid();
     const bool is_resolved = is_at_mount_point() && resolve_directory(root_path, device_, names);
     context_->resolving_thread_id = -1;
@@ -182,8 +181,8 @@ Task<bool> KernelNotifier::resolve_path(std::vector<std::string> names) {
 // The close waits for an RCU grace period, and a repair is retried every millisecond.
 Task<> KernelNotifier::release_repair_mount() {
   co_await sleep_for(loop_, kRepairMountLifetime);
-  Task<> task = threads_.run([reference = share_reference(std::move(repair_mount_))] { reference->reset(); });
-  co_await task;
+  std::ignore = co_await repair_mount_mutex_.acquire();  // Waits for the call that uses the descriptor.
+  co_await close_mount(repair_mount_);
 }
 
 FileDescriptor KernelNotifier::open_address(const NodeAddress& address, const std::string& root_path) const {
@@ -213,7 +212,7 @@ FileDescriptor KernelNotifier::open_address(const NodeAddress& address, const st
 
 Task<> KernelNotifier::refresh_attributes(NodeAddress address) {
   address.prefers_readers = true;
-  return threads_.run([this, address = std::move(address)] {
+  return path_threads_.run([this, address = std::move(address)] {
     const FileDescriptor file = open_address(address);
     // The kernel discards the reply that overlaps its own change of the inode.
     struct stat status{};
@@ -222,7 +221,7 @@ Task<> KernelNotifier::refresh_attributes(NodeAddress address) {
 }
 
 Task<std::optional<Attributes>> KernelNotifier::refresh_permissions(NodeAddress address) {
-  return threads_.run([this, address = std::move(address)]() -> std::optional<Attributes> {
+  return path_threads_.run([this, address = std::move(address)]() -> std::optional<Attributes> {
     const FileDescriptor file = open_address(address);
     struct statx status{};
     for (const int flag : {AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC}) {
@@ -238,16 +237,16 @@ Task<std::optional<Attributes>> KernelNotifier::refresh_permissions(NodeAddress 
 
 // xattr_permission checks nothing for this prefix.
 Task<bool> KernelNotifier::send_locked_request(NodeAddress address) {
-  return threads_.run([this, address = std::move(address)] {
+  return path_threads_.run([this, address = std::move(address)] {
     const FileDescriptor file = open_address(address);
-    removexattr(get_descriptor_path(file).c_str(), "system.hlfs_lock");
+    removexattr(fmt::format("/proc/thread-self/fd/{}", file.get_value()).c_str(), "system.hlfs_lock");
     return true;
   });
 }
 
 Task<std::optional<uint64_t>> KernelNotifier::read_size(NodeAddress address) {
   address.prefers_readers = true;
-  return threads_.run([this, address = std::move(address)]() -> std::optional<uint64_t> {
+  return path_threads_.run([this, address = std::move(address)]() -> std::optional<uint64_t> {
     const FileDescriptor file = open_address(address);
     struct statx status{};
     if (statx(file.get_value(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_SIZE, &status) != 0) return std::nullopt;

@@ -17,7 +17,11 @@ struct RequestContext;
 // Sends invalidations from other threads, because they block until the loop has answered other requests.
 class KernelNotifier final : public KernelCache {
  public:
-  explicit KernelNotifier(EventLoop& loop) : loop_(loop), threads_(loop), page_threads_(loop) {}
+  explicit KernelNotifier(EventLoop& loop)
+      : loop_(loop),
+        threads_(loop),
+        page_threads_(loop),
+        path_threads_(loop, HelperThreads::DescriptorTable::kPrivate) {}
 
   void start(fuse_session* session, RequestContext& context, const std::string& mount_point);
   // Ignores further invalidations and waits for the started ones. The loop must serve requests meanwhile.
@@ -52,6 +56,7 @@ class KernelNotifier final : public KernelCache {
   bool is_at_mount_point() const;  // For a helper thread too.
   Task<> cancel_revalidation_after_unmount();
   Task<> release_repair_mount();
+  Task<> close_mount(std::optional<FileDescriptor>& mount);
   Task<> run_on_thread(HelperThreads& threads, std::function<void(fuse_session*)> notify);
 
   EventLoop& loop_;
@@ -60,9 +65,12 @@ class KernelNotifier final : public KernelCache {
   std::string mount_point_;
   dev_t device_ = 0;
   std::optional<FileDescriptor> detached_mount_;  // During a series of revalidations.
-  std::shared_ptr<FileDescriptor> repair_mount_;  // The same for resolve_path.
+  std::optional<FileDescriptor> repair_mount_;    // The same for resolve_path.
+  Semaphore repair_mount_mutex_{1};
   HelperThreads threads_;
   HelperThreads page_threads_;  // A request that waits for these may hold a directory lock, which blocks threads_.
+  // For calls on the mount's own files. If they kept /dev/fuse open, they would wait forever after a kill.
+  HelperThreads path_threads_;
   TaskScope repair_mount_release_;
 };
 
