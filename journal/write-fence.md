@@ -16,12 +16,12 @@ Each write of a mount carries two times on the cluster's clock: when it was buff
 mount's latest renewal. A delegation or a lock expires after 15 s, so no write that outlasts one arrives in time. Both times are early if the mount's clocks
 have stopped, which is the safe direction.
 
-A shared file [records the changed byte ranges](#the-record-of-changes) with their clients and times. A truncation covers everything beyond its size, so it also fences an earlier append.
+A shared file [records the changed byte ranges](#the-record-of-changes) with their clients and times. A change that the writer knew, by its data version, [fences nothing](bugs/clock-step-drops-mount-write.md). A truncation covers everything beyond its size, so it also fences an earlier append.
 
 | Write | Its time |
 |---|---|
 | `write` | That of the first call in the merged request, before its waits for a delegation or buffer space |
-| A store through a mapping | The last renewal or known change before the lapse, until the mount has collected the stores. The kernel does not tell when a store happened |
+| A store through a mapping | The last renewal before the lapse, until the mount has collected the stores. The kernel does not tell when a store happened |
 | A late write behind another late one | That of the first. A resumed job would otherwise damage the file with the very `write` that returns `EIO` |
 
 The oldest changes are merged into 64 ranges: those neighbors merge whose times differ least in relation to their age. A mapped write with over 16 runs of bytes is one

@@ -6,7 +6,7 @@ Status: fixed
 - **Cause:** After steps of their clocks and a power loss of all servers, the client followed a server whose clock was too far behind to adopt the home's timestamps.
   A mount's fence has the home's time from its delegation, but a library client's has only its own until the first renewal. The home took the write for one that was 44 minutes late,
   and ordered it before the other change.
-- **Fix:** A library client's `buffer_time` exceeds the file's change time that it knows.
+- **Fix:** A library client's `buffer_time` exceeded the file's change time that it knew. [Data versions](clock-step-drops-mount-write.md) have replaced that.
   The home also [refuses an overtaken write](late-library-write-overwrites-synced-file.md) instead of dropping bytes, which alone gave this seed `EIO`.
 - **Remains, by the code:** With such clocks, a write within 2 s of its open gets `EIO` if another client has changed its bytes since that open.
 - **Test:** `WriteFenceTest.LibraryWriteWithAClockFarBehindReplacesTheChangesThatItsClientHasSeen`.

@@ -15,12 +15,12 @@ Duration FileState::get_delegation_lifetime() const {
   return kDelegationLifetimeFactor * session_.get_options().handle_renewal_interval;
 }
 
-WriteFence FileState::make_fence(Timestamp now, bool is_mapped) const {
+WriteFence FileState::make_fence(Timestamp now, uint64_t known_version, bool is_mapped) const {
   const Timestamp contact_time =
       is_mapped ? delegation_.lapsed_contact_time.value_or(delegation_.contact_time) : delegation_.contact_time;
   // A store precedes the writeback of its page by an unknown time.
-  const WriteFence fence{is_mapped ? std::max(contact_time, delegation_.known_change_time + 1) : now,
-                         contact_time + get_delegation_lifetime().count()};
+  const WriteFence fence{is_mapped ? contact_time : now, contact_time + get_delegation_lifetime().count(),
+                         is_mapped ? delegation_.known_version : known_version};
   // A writer that continues after a pause learns of a refusal only from the late writes that precede this one.
   const WriteFence first = has_writes() ? writes_.find_first_properties()->fence : fence;
   const bool are_both_late = std::max(first.lapse_time, fence.lapse_time) <= now;
@@ -32,13 +32,13 @@ WriteFence FileState::make_fence(Timestamp now, bool is_mapped) const {
 bool FileState::renew_fence(const PendingWrite& write) {
   const Timestamp now = session_.get_router().get_clock().generate_timestamp();
   const Timestamp lapse_time = delegation_.contact_time + get_delegation_lifetime().count();
-  // The buffer_time follows the file's change time, which may be in the future.
+  // An earlier repetition has advanced the fence's buffer_time.
   const Timestamp buffer_time = std::min(write.properties.fence.buffer_time, write.properties.time);
   // A write that directly follows an outage is late from its start, because no renewal has been answered yet.
   const bool is_recent = Duration(now - buffer_time) < session_.get_options().handle_renewal_interval;
   const bool has_lapsed = now >= lapse_time || delegation_.lapse_end_time >= buffer_time;
   if (write.properties.is_retained || (has_lapsed && !is_recent)) return false;
-  writes_.replace_fence(write.sequence, {now, lapse_time, /*lacks_delegation=*/true});
+  writes_.replace_fence(write.sequence, {now, lapse_time, attributes_.data_version(), /*lacks_delegation=*/true});
   return true;
 }
 
@@ -46,13 +46,16 @@ void FileState::record_known_change() {
   if (get_required_mode() != proto::DELEGATION_MODE_MAPPING || delegation_.lapsed_contact_time) return;
   const Timestamp now = std::max(session_.get_router().get_clock().generate_timestamp(), attributes_.change_time());
   if (Duration(now - delegation_.contact_time) < get_delegation_lifetime())
-    delegation_.known_change_time = attributes_.change_time();
+    delegation_.known_version = attributes_.data_version();
 }
 
 void FileState::record_contact(const proto::ShardReply& reply) {
   const Timestamp previous_time = delegation_.contact_time;
   delegation_.contact_time = std::max(previous_time, reply.time());
-  if (Duration(reply.time() - previous_time) < get_delegation_lifetime()) return;
+  if (Duration(reply.time() - previous_time) < get_delegation_lifetime()) {
+    if (!delegation_.lapsed_contact_time) delegation_.known_version = attributes_.data_version();
+    return;
+  }
   delegation_.lapse_end_time = reply.time();
   if (delegation_.lapsed_contact_time || get_required_mode() != proto::DELEGATION_MODE_MAPPING) return;
   delegation_.lapsed_contact_time = previous_time;

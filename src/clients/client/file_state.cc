@@ -22,6 +22,7 @@ FileState::FileState(FileTable& table, const Attributes& attributes)
       renewal_timer_(session_.get_runtime()) {
   table_.files_.emplace(file_id_, this);
   delegation_.contact_time = session_.get_router().get_clock().generate_timestamp();
+  delegation_.known_version = attributes.data_version();
   schedule_renewal();
 }
 

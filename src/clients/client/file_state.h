@@ -115,7 +115,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
     // The contact before a lapse, until the mappings have no stores that may predate its end.
     std::optional<Timestamp> lapsed_contact_time;
     Notifier lapse_ended;
-    Timestamp known_change_time = 0;       // The latest change_time that was observed outside a lapse.
+    uint64_t known_version = 0;            // The latest data_version that was observed outside a lapse.
     Instant recall_time = Instant::min();  // Only a later renewal shows whether that client has taken a delegation.
     bool is_requested = false;
     Notifier answered;
@@ -147,7 +147,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Duration get_delegation_lifetime() const;
   // Returns the time of this call, corrected for a pause that has stopped the clock before it.
   Task<Timestamp> read_call_time(bool is_append);
-  WriteFence make_fence(Timestamp now, bool is_mapped) const;
+  WriteFence make_fence(Timestamp now, uint64_t known_version, bool is_mapped) const;
   bool renew_fence(const PendingWrite& write);
   void record_known_change();
   void record_contact(const proto::ShardReply& reply);

@@ -33,11 +33,10 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
   const bool is_mapped = !byte_mask.empty();
   const bool proves_time = requires_delegation && !is_mapped;
   HybridClock& clock = session_.get_router().get_clock();
+  const uint64_t known_version = attributes_.data_version();
   Timestamp call_time = clock.generate_timestamp();
   if (proves_time || (!is_mapped && !has_writes())) call_time = co_await read_call_time(/*is_append=*/!offset);
-  // The home's clock can be further ahead than this one follows, and no contact has shown that to a library client.
-  if (!requires_delegation) call_time = std::max(call_time, attributes_.change_time() + 1);
-  WriteFence fence = make_fence(call_time, is_mapped);
+  WriteFence fence = make_fence(call_time, known_version, is_mapped);
   const bool acquires_delegation = proves_time && delegation_.is_released;
   fence.lacks_delegation |= acquires_delegation || !requires_delegation;
   if (acquires_delegation) HLFS_CO_TRY(co_await acquire_delegation());
@@ -139,6 +138,7 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
   request.set_has_predecessor(has_predecessor);
   request.mutable_fence()->set_buffer_time(write.properties.fence.buffer_time);
   request.mutable_fence()->set_lapse_time(write.properties.fence.lapse_time);
+  request.mutable_fence()->set_known_version(write.properties.fence.known_version);
   request.mutable_fence()->set_lacks_delegation(write.properties.fence.lacks_delegation);
   call.extend_deadline = [&] {
     if (!retain_after_timeout(write)) return;

@@ -16,6 +16,7 @@ namespace hlfs {
 struct WriteFence {
   Timestamp buffer_time = 0;
   Timestamp lapse_time = 0;
+  uint64_t known_version = 0;
   bool lacks_delegation = false;
 };
 

@@ -24,6 +24,7 @@ void merge_range(const proto::ChangedRange& right, proto::ChangedRange& left) {
                           left.client_id() != right.client_id());
   if (left.client_id() != right.client_id()) left.clear_client_id();
   left.set_end(right.end());
+  left.set_base_version(std::max(left.base_version(), right.base_version()));
   left.set_first_time(std::min(left.first_time(), right.first_time()));
   left.set_write_time(std::max(left.write_time(), right.write_time()));
   left.set_removal_time(std::max(left.removal_time(), right.removal_time()));
@@ -148,6 +149,7 @@ void record_changed_range(const ShardOptions& options, Batch& rows, Inode& inode
     move_ranges_to_segment(options, rows, inode);
   }
   change.set_first_time(get_change_time(change));
+  change.set_base_version(inode.get_attributes().data_version());
   Ranges& ranges = *inode.row.mutable_changed_ranges();
   if (byte_mask.empty()) return insert_range(std::move(change), ranges);
   for (proto::ChangedRange& run : list_stored_runs(std::move(change), byte_mask)) insert_range(std::move(run), ranges);

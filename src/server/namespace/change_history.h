@@ -25,7 +25,7 @@ inline Timestamp get_change_time(const proto::ChangedRange& range) {
 boost::dynamic_bitset<uint8_t> decode_mask(std::string_view mask, size_t length);
 
 // Records `change` if another client may have an earlier write in its buffer. Unless `byte_mask` is empty, only the
-// bytes that it selects have changed. Call it before the change updates Inode.writer_id.
+// bytes that it selects have changed. Call it before the change updates writer_id and data_version.
 void record_changed_range(const ShardOptions& options, Batch& rows, Inode& inode, proto::ChangedRange change,
                           std::string_view byte_mask);
 

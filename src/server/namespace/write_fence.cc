@@ -16,13 +16,6 @@ bool has_expired_since(const proto::Inode& inode, uint64_t client_id, Timestamp 
          });
 }
 
-// A library client's buffer_time exceeds the file's change time, which stays in the future after the clocks step back.
-Timestamp get_buffer_time(const proto::Write& write, Timestamp now) {
-  const Timestamp buffer_time = write.fence().buffer_time();
-  if (buffer_time <= now || !write.fence().lacks_delegation() || !write.has_write_time()) return buffer_time;
-  return std::min<Timestamp>(buffer_time, write.write_time());
-}
-
 bool has_allocated_byte(Batch& rows, FileId file_id, uint64_t begin, uint64_t end) {
   for (uint64_t index = begin / kBlockBytes; index * kBlockBytes < end; ++index) {
     const uint64_t start = index * kBlockBytes;
@@ -41,7 +34,7 @@ bool has_allocated_byte(Batch& rows, FileId file_id, uint64_t begin, uint64_t en
 Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const proto::ShardRequest& request,
                                       uint64_t offset, size_t length, Timestamp now) {
   const proto::Write& write = request.write();
-  const Timestamp buffer_time = get_buffer_time(write, now);
+  const Timestamp buffer_time = write.fence().buffer_time();
   const bool follows_expiry = has_expired_since(inode.row, request.client_id(), buffer_time);
   std::string mask;
   // The expiry of another holder says nothing about a sender without a delegation.
@@ -53,7 +46,7 @@ Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const pro
   for (const proto::ChangedRange& range : list_changed_ranges(rows, inode, offset, offset + length, buffer_time)) {
     const uint64_t begin = range.begin();
     const uint64_t end = range.end();
-    if (range.client_id() == request.client_id()) continue;
+    if (range.client_id() == request.client_id() || range.base_version() < write.fence().known_version()) continue;
     // find_next() would scan beyond `end`, for each of the ranges that an earlier call has removed from the mask.
     const auto is_selected = [&](size_t index) { return selected.test(index); };
     if (std::ranges::none_of(std::views::iota(begin - offset, end - offset), is_selected)) continue;

@@ -67,6 +67,11 @@ class WriteFenceTest : public ClientFixture, public FileObserver {
     simulator_.run_for(kTimeout);
     return status.value();
   }
+  void step_server_clocks(Duration step) {
+    for (size_t index = 0; index < cluster_.get_server_count(); ++index)
+      cluster_.get_server(index).get_process().step_wall_clock(step);
+    simulator_.run_for(1min);
+  }
   void commit_other_records() {
     for (uint64_t index = 0; index < kRecordCount; ++index) commit_other_write(2 * index, "2");
   }
@@ -402,11 +407,6 @@ TEST_F(WriteFenceTest, LibraryWriteWithAClockFarBehindReplacesTheChangesThatItsC
 }
 
 TEST_F(WriteFenceTest, RetryKeepsItsOutputInAFileWhoseChangeTimeIsInTheFuture) {
-  const auto step_server_clocks = [&](Duration step) {
-    for (size_t index = 0; index < cluster_.get_server_count(); ++index)
-      cluster_.get_server(index).get_process().step_wall_clock(step);
-    simulator_.run_for(1min);
-  };
   step_server_clocks(2h);
   ASSERT_OK(run_task(first_.write_file("/file", Buffer("....."))));
   step_server_clocks(-2h);
@@ -421,6 +421,22 @@ TEST_F(WriteFenceTest, RetryKeepsItsOutputInAFileWhoseChangeTimeIsInTheFuture) {
   first_machine_.get_process().resume();
   EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
   EXPECT_EQ(read_file(), "retry");
+}
+
+TEST_F(WriteFenceTest, LateWriteReplacesKnownChangesWhoseTimesAreInTheFuture) {
+  step_server_clocks(2h);
+  ASSERT_OK(run_task(first_.write_file("/file", Buffer("first"))));
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("other"))));
+  step_server_clocks(-2h);
+  file_ = open_with_delegation(first_, "/file", proto::DELEGATION_MODE_MAPPING);
+  start_partition();
+  buffer_write(3, "11");
+  stores_ = "33";
+  simulator_.run_for(12s);
+  EXPECT_OK(heal_and_flush());
+  simulator_.run_for(5s);
+  EXPECT_OK(run_task(file_->flush()));
+  EXPECT_EQ(read_file(), "33h11");
 }
 
 TEST_F(WriteFenceTest, LibraryWriteAtTheEndOfAnOutageFollowsAConcurrentChange) {
