@@ -16,8 +16,9 @@ Duration FileState::get_delegation_lifetime() const {
 }
 
 WriteFence FileState::make_fence(Timestamp now, uint64_t known_version, bool is_mapped) const {
-  const Timestamp contact_time =
+  Timestamp contact_time =
       is_mapped ? delegation_.lapsed_contact_time.value_or(delegation_.contact_time) : delegation_.contact_time;
+  if (Duration(contact_time - now) > get_delegation_lifetime()) contact_time = 0;  // See record_contact.
   // A store precedes the writeback of its page by an unknown time.
   const WriteFence fence{is_mapped ? contact_time : now, contact_time + get_delegation_lifetime().count(),
                          is_mapped ? delegation_.known_version : known_version};
@@ -35,8 +36,8 @@ bool FileState::renew_fence(const PendingWrite& write) {
   // An earlier repetition has advanced the fence's buffer_time.
   const Timestamp buffer_time = std::min(write.properties.fence.buffer_time, write.properties.time);
   // A write that directly follows an outage is late from its start, because no renewal has been answered yet.
-  const bool is_recent = Duration(now - buffer_time) < session_.get_options().handle_renewal_interval;
-  const bool has_lapsed = now >= lapse_time || delegation_.lapse_end_time >= buffer_time;
+  const bool is_recent = std::chrono::abs(Duration(now - buffer_time)) < session_.get_options().handle_renewal_interval;
+  const bool has_lapsed = now >= lapse_time || delegation_.lapse_end_time >= buffer_time || buffer_time > now;
   if (write.properties.is_retained || (has_lapsed && !is_recent)) return false;
   writes_.replace_fence(write.sequence, {now, lapse_time, attributes_.data_version(), /*lacks_delegation=*/true});
   return true;
@@ -50,6 +51,8 @@ void FileState::record_known_change() {
 }
 
 void FileState::record_contact(const proto::ShardReply& reply) {
+  // After a step of the cluster's time back, the duration since the previous contact is unknown.
+  if (Duration(delegation_.contact_time - reply.time()) > get_delegation_lifetime()) delegation_.contact_time = 0;
   const Timestamp previous_time = delegation_.contact_time;
   delegation_.contact_time = std::max(previous_time, reply.time());
   if (Duration(reply.time() - previous_time) < get_delegation_lifetime()) {

@@ -5,6 +5,7 @@
 #include "common/event_counter.h"
 #include "namespace/change_history.h"
 #include "namespace/extents.h"
+#include "routing/hybrid_clock.h"
 
 namespace hlfs {
 namespace {
@@ -34,11 +35,14 @@ bool has_allocated_byte(Batch& rows, FileId file_id, uint64_t begin, uint64_t en
 Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const proto::ShardRequest& request,
                                       uint64_t offset, size_t length, Timestamp now) {
   const proto::Write& write = request.write();
-  const Timestamp buffer_time = write.fence().buffer_time();
+  // After a step of the cluster's time back, any change that the writer did not know may follow the write.
+  const bool precedes_step = Duration(write.fence().buffer_time() - now) > HybridClock::kMaximumLead / 2;
+  const Timestamp buffer_time = precedes_step ? 0 : write.fence().buffer_time();
   const bool follows_expiry = has_expired_since(inode.row, request.client_id(), buffer_time);
   std::string mask;
   // The expiry of another holder says nothing about a sender without a delegation.
-  const bool is_late = now >= write.fence().lapse_time() || (follows_expiry && !write.fence().lacks_delegation());
+  const bool is_late =
+      precedes_step || now >= write.fence().lapse_time() || (follows_expiry && !write.fence().lacks_delegation());
   if (!write.has_fence() || !is_late) return mask;
   const bool may_be_overtaken = follows_expiry || write.fence().lacks_delegation();
   boost::dynamic_bitset<uint8_t> selected = decode_mask(write.byte_mask(), length);

@@ -439,6 +439,23 @@ TEST_F(WriteFenceTest, LateWriteReplacesKnownChangesWhoseTimesAreInTheFuture) {
   EXPECT_EQ(read_file(), "33h11");
 }
 
+TEST_F(WriteFenceTest, RetryKeepsItsOutputInAFileThatWasOpenDuringAStepBack) {
+  for (const bool is_paused_during_step : {false, true}) {
+    step_server_clocks(2h);
+    ASSERT_OK(run_task(first_.write_file("/file", Buffer("....."))));
+    ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
+    if (!is_paused_during_step) step_server_clocks(-2h);
+    buffer_write(0, "first");
+    first_machine_.get_process().pause();
+    step_server_clocks(is_paused_during_step ? -2h : 0h);
+    ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry"))));
+    first_machine_.get_process().resume();
+    EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
+    EXPECT_EQ(read_file(), "retry");
+    file_.reset();
+  }
+}
+
 TEST_F(WriteFenceTest, LibraryWriteAtTheEndOfAnOutageFollowsAConcurrentChange) {
   ASSERT_OK(run_task(first_.write_file("/file", Buffer("....."))));
   ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
