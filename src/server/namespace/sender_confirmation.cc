@@ -40,8 +40,12 @@ Task<Status> confirm_sender(NamespaceShard& shard, Request& request, FileId orde
   proto::SenderProbe probe;
   *probe.mutable_request_id() = request.message.request_id();
   // A snapshot waits for no reservation, so the probe must follow its marker.
-  uint64_t marker_count = 0;
+  const uint64_t first_marker_count = shard.accesses.get_marker_count();
+  uint64_t marker_count = first_marker_count;
   do {
+    // The client repeats its request, and the reads that the reservation has blocked precede that.
+    if (marker_count != first_marker_count)
+      co_return make_error(ErrorCode::kConflict, "snapshots overtook two confirmations of the change");
     marker_count = shard.accesses.get_marker_count();
     const auto reply = co_await shard.rpc.call(select_channel(shard, request), kProbeSenderMethod, probe,
                                                {.timeout = kRequestLifetime});

@@ -324,6 +324,20 @@ TEST_F(SnapshotBesideReservationTest, RequestOfAKilledClientDoesNotFollowASnapsh
   tasks_.cancel_all();
 }
 
+TEST_F(SnapshotBesideReservationTest, FrequentSnapshotsDoNotProlongTheWaitOfAStat) {
+  start_slow_unlink();
+  std::optional<Result<Attributes>> attributes;
+  tasks_.spawn(store_result(first_.get_client().get_attributes(id_), attributes));
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_OK(run_task(create_snapshot(cluster_.get_admin(), std::to_string(index))));
+    simulator_.run_for(250ms);
+  }
+  EXPECT_TRUE(attributes);
+  simulator_.run_for(10s);
+  EXPECT_OK(unlink_.value());
+  EXPECT_EQ(get_link_count(), 2);
+}
+
 TEST_F(SnapshotBesideReservationTest, UnlinkOfASlowClientSucceedsAfterASecondConfirmation) {
   start_slow_unlink();
   overtake_and_create_snapshot();
