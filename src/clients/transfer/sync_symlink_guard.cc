@@ -269,7 +269,12 @@ Status SymlinkGuard::protect_referents_outside_mounts(ptrdiff_t depth, const std
 
 Status SymlinkGuard::protect_local_referent(const PathResolution& resolution, const std::string& origin) {
   if (const int error_number = resolution.error_number) {
-    if (resolution.is_dangling()) return {};
+    // This sync may have closed a loop in the target, which hides the former referent.
+    const auto is_in_target = [this](const ResolvedEntry* entry) {
+      return entry->type == proto::FILE_TYPE_SYMLINK && entry->parent != nullptr && find_path_in_target(*entry->parent);
+    };
+    const bool loops_in_target = error_number == ELOOP && std::ranges::any_of(resolution.entries, is_in_target);
+    if (resolution.is_dangling() && !loops_in_target) return {};
     // Any directory that the caller may not search can contain a mount of the target's cluster.
     if (error_number == EACCES && run_.target_cluster.empty() && !resolution.entries.empty() &&
         !find_path_in_target(*resolution.entries.back())) {

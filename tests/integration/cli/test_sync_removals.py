@@ -121,6 +121,17 @@ def test_export_keeps_the_referent_of_a_symlink_that_leaves_its_mount(mounted_cl
     assert (export.target / "genome").exists() and not (export.target / "extra").exists()
 
 
+def test_sync_deletes_nothing_behind_a_loop_of_symlinks_in_its_target(sync):  # noqa: F811
+    sync.run()
+    shutil.rmtree(sync.source / "runs")
+    for name, referent in (("first", "second"), ("second", "first")):
+        for root in (sync.source, sync.target):
+            (root / name).symlink_to(sync.target / referent)
+    result = sync.run("--delete", check=False)
+    assert result.returncode == 1 and "cannot be resolved" in result.stderr
+    assert (sync.target / "runs/1/counts").exists()
+
+
 def test_sync_updates_a_symlink_to_which_another_one_leads(sync):  # noqa: F811
     (sync.source / "current").symlink_to(sync.target / "latest")
     sync.run()
