@@ -18,7 +18,7 @@ Tester models left these suspicions about `f9544ce` without a reproduction. Each
 | `EMLINK` at 65,000 names; times outside 1678 to 2262 | In the manual. The further names fail instead of becoming separate copies |
 | A target without extended attributes | The file is copied, and the command fails |
 | `root_squash` refuses `chown` | Read, not run: the file is reported, and the command fails |
-| A target that ignores case | Read, not run: the new name fails with `EEXIST`, and deletions follow all copies |
+| A target that ignores case | [Showed](bugs/export-merges-names-that-differ-in-case.md), although reading the code had suggested `EEXIST` |
 | `du` omits a snapshot's file that an accepted data loss has removed | Not tried |
 | Small holes become allocated | Not tried; it costs only space |
 | `fs.fuse.max_pages_limit` below 256 | Not tried, because the setting affects the whole machine |

@@ -452,6 +452,9 @@ class LocalTree final : public FileTree {
   Status rename(const std::string& source_path, const TargetPath& target, const Replacement& replacement) override {
     HLFS_TRY_ASSIGN(const TargetName name, TargetName::resolve_path(target));
     const std::string source_name = target.directory == nullptr ? source_path : get_last_name(source_path);
+    // Two jobs can have names of one entry, if the file system ignores case.
+    const std::lock_guard lock(
+        rename_mutexes_[std::hash<std::string>()(get_parent_prefix(target.path)) % rename_mutexes_.size()]);
     HLFS_TRY(name.check_replacement(replacement));
     HLFS_TRY(name.change_directory("rename", [&](int directory, const char* path) {
       return renameat(directory, source_name.c_str(), directory, path);
@@ -493,6 +496,7 @@ class LocalTree final : public FileTree {
   }
 
  private:
+  std::array<std::mutex, 256> rename_mutexes_;  // By directory, whose renames the kernel serializes too.
   std::mutex mutex_;
   std::map<std::pair<uint64_t, uint64_t>, std::string> cluster_identities_;  // By mount and device.
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <shared_mutex>
 
+#include "transfer/case_collisions.h"
 #include "transfer/file_copy.h"
 #include "transfer/job_pool.h"
 #include "transfer/listing_history.h"
@@ -298,8 +299,16 @@ class TreeCopier {
     listed_entries.reserve(entries.size());
     for (ListingHistory::NewEntry& new_entry : entries) listed_entries.push_back(std::move(new_entry.listed));
     HLFS_TRY_ASSIGN(EntrySelection selection, select_entries(listed, listed_entries));
+    std::set<std::string> colliding_names;
+    if (visit->target) {
+      HLFS_TRY_ASSIGN(colliding_names, find_case_collisions(target_, visit->target->handle, listed_entries));
+    }
     for (size_t index = 0; index < entries.size(); ++index) {
-      if (std::optional<CopyPaths>& paths = selection.at(index)) {
+      std::optional<CopyPaths>& paths = selection.at(index);
+      if (paths && colliding_names.contains(listed_entries[index].name)) {
+        record_status(*paths,
+                      make_error(ErrorCode::kExists, "the target ignores case, and the source has this name twice"));
+      } else if (paths) {
         ListingHistory::NewEntry child{std::move(listed_entries[index]), entries[index].is_replacement};
         add_job(std::move(*paths), [this, child = std::move(child), visit](const CopyPaths& child_paths) {
           return copy_listed_entry(child_paths, child, visit);

@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 
+from fault_support import skip_unless_command_succeeds
 from fsspec_support import connect_filesystem, unprivileged_directory  # noqa: F401
 from local_cluster import HLFS_BINARY, wait_until
 from loop_disk import LoopDisk
@@ -238,3 +239,22 @@ def test_copy_has_the_buffered_writes_of_a_mount(mounted_cluster, directories, t
             export_tree(mounted_cluster, method, source, target)
             content = (target / "file").read_bytes()
     assert (content[:4], content[5 * MIB:]) == (b"head", b"tail")
+
+
+@pytest.mark.parametrize("method", ["sync", "get"])
+def test_export_fails_if_its_target_merges_two_names(mounted_cluster, directories, tmp_path, method):
+    source, image, disk = directories[0], tmp_path / "image", tmp_path / "disk"
+    for name in [f"{index}{suffix}" for index in range(50) for suffix in "aA"]:
+        (source / name).write_text(name)
+    disk.mkdir()
+    image.write_bytes(bytes(16 * MIB))
+    subprocess.run(["mkfs.exfat", image], check=True)
+    skip_unless_command_succeeds("mount", "-t", "exfat-fuse", "-o", "loop", image, disk)
+    try:
+        for target in [disk / name for name in "1123"]:
+            command = get_export_command(mounted_cluster, method, source, target)
+            result = subprocess.run(command, stderr=subprocess.PIPE, text=True)
+            assert (result.returncode, result.stderr.count(" -> ")) == (1, 50)
+            assert [path.read_text() == path.name for path in target.iterdir()] == [True] * 50
+    finally:
+        subprocess.run(["umount", "--lazy", disk], check=True)

@@ -1,0 +1,46 @@
+#include "transfer/case_collisions.h"
+
+#include <sys/stat.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <unordered_map>
+
+#include "library/temporary_path.h"
+#include "transfer/tree_walk.h"
+
+namespace hlfs {
+namespace {
+
+std::string fold_case(const std::string& name) { return boost::to_lower_copy(name, std::locale::classic()); }
+
+Result<bool> ignores_case(FileTree& target, const TreeDirectory& directory) {
+  const TargetPath probe{make_temporary_path(join_path(directory.path, "CASE")), &directory};
+  HLFS_TRY(target.create_open_file(probe, S_IRUSR | S_IWUSR));
+  const Result<TreeEntry> folded =
+      target.get_entry(join_path(directory.path, fold_case(get_last_name(probe.path))), FinalSymlink::kNoFollow);
+  HLFS_TRY(target.unlink(probe));
+  if (is_missing(folded)) return false;
+  HLFS_TRY(folded);
+  return true;
+}
+
+}  // namespace
+
+Result<std::set<std::string>> find_case_collisions(FileTree& target, const TreeDirectory& directory,
+                                                   const std::vector<DirectoryEntry>& entries) {
+  std::set<std::string> names;
+  if (!target.is_local()) return names;
+  std::unordered_map<std::string, std::string_view> least_names;
+  for (const DirectoryEntry& entry : entries) {
+    const auto [least, is_new] = least_names.try_emplace(fold_case(entry.name), entry.name);
+    if (is_new) continue;
+    names.emplace(std::max<std::string_view>(least->second, entry.name));
+    least->second = std::min<std::string_view>(least->second, entry.name);
+  }
+  if (names.empty()) return names;
+  HLFS_TRY_ASSIGN(const bool is_ignored, ignores_case(target, directory));
+  if (!is_ignored) names.clear();
+  return names;
+}
+
+}  // namespace hlfs
