@@ -6,7 +6,8 @@ import subprocess
 
 import pytest
 
-from local_cluster import pause_processes
+from known_issues import expect_failure
+from local_cluster import pause_processes, wait_until
 
 # The text of the symlink work/file, and whether GNU mv refuses to move it to data/file.
 SYMLINK_CASES = [("../data/file", True), ("../alias/file", True), ("chain", True), ("../data/other", False),
@@ -174,3 +175,19 @@ def test_mv_of_a_symlink_is_refused_beside_replacements_of_its_target(mounted_cl
                 os.mknod(remote / "data/new")
                 os.rename(remote / "data/new", remote / "data/file")
             assert command.result().returncode == 1
+
+
+@pytest.mark.native_only
+def test_get_of_a_symlink_keeps_a_file_that_replaces_its_target_meanwhile(mounted_cluster, directories, tmp_path):
+    (directories[0] / "name").symlink_to("new")
+    target, trace = tmp_path / "name", tmp_path / "trace"
+    target.symlink_to("former")
+    (tmp_path / "result").write_text("only copy")
+    trace.touch()
+    with subprocess.Popen(["strace", "-f", "--output", trace, "--trace=/rename", "--inject=/rename:delay_enter=1s",
+                           *mounted_cluster.get_command_prefix(), "get", "-r", f"/{directories[0].name}/name",
+                           tmp_path]):
+        wait_until(lambda: "rename" in trace.read_text(), poll_seconds=0.01)
+        (tmp_path / "result").rename(target)
+    with expect_failure("local-symlink-replaces-new-file", is_intermittent=True):
+        assert not target.is_symlink()

@@ -1,9 +1,11 @@
 """The writes of a worker that multiprocessing.Pool terminates, and of a killed process."""
+import signal
 import subprocess
 import sys
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import import_hlfs
 
 hlfs = import_hlfs()
@@ -47,3 +49,12 @@ def test_killed_process_keeps_unbuffered_writes(shared_cluster, mode):
     config, path = str(shared_cluster.client_config), f"/log-{mode}"
     subprocess.run([sys.executable, "-Bc", KILLED_SCRIPT, hlfs.__path__[0], config, path, mode], timeout=120)
     assert hlfs.Client(config).read_bytes(path) == b"record"
+
+
+def test_killed_process_keeps_the_writes_of_a_raw_layer(shared_cluster):
+    config = str(shared_cluster.client_config)
+    script = KILLED_SCRIPT.replace(", buffering=0)", ").detach()")
+    result = subprocess.run([sys.executable, "-Bc", script, hlfs.__path__[0], config, "/raw", "wb"], timeout=120)
+    assert result.returncode == -signal.SIGKILL
+    with expect_failure("raw-layer-loses-writes", is_intermittent=True):
+        assert hlfs.Client(config).read_bytes("/raw") == b"record"

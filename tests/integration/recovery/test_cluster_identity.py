@@ -187,3 +187,14 @@ def test_upgrade_ignores_the_map_of_another_format_1_cluster(tmp_path, foreign_i
         cluster.stop()
     with expect_failure("format-1-clusters-look-alike") if foreign_id == 0 else contextlib.nullcontext():
         assert map_version < 100
+
+
+def test_client_with_the_addresses_of_two_clusters_reports_no_file_as_missing(machines):
+    for index in range(2):
+        shutil.copy(machines.write_config(index), machines.admin_config)
+        machines.create_cluster(index)
+        machines.run("put", "-", f"/file{index}", input="content")
+    shutil.copy(machines.write_config(0, 1), machines.admin_config)
+    errors = [machines.run("ls", "/file0", check=False).stderr for _ in range(10)]
+    with expect_failure("client-uses-either-of-two-clusters", is_intermittent=True):
+        assert not any("No such file" in error for error in errors)

@@ -1,9 +1,12 @@
 """A shard does not continue from older rows by itself after a majority of its logs is lost."""
+import json
+import os
 import shutil
 
 import pytest
 
 from fault_support import count_events
+from known_issues import expect_failure
 from local_cluster import import_hlfs, pause_processes, wait_until
 from separate_servers import SeparateServers
 
@@ -25,13 +28,17 @@ def restart_servers(cluster, lost_log_ids=(), lost_disk_ids=()):
         cluster.start_server(server_id)
 
 
+def wait_for_first_flushes(cluster):
+    replica_count = len(list(cluster.directory.glob("server/*/replicas/*")))
+    wait_until(lambda: count_events(cluster, "replication.checkpoint_written") >= replica_count)
+
+
 @pytest.fixture
 def cluster(tmp_path):
     """Every replica has flushed rows, and /file is younger than those."""
     with SeparateServers(tmp_path / "cluster", len(SERVER_IDS)) as cluster:
         cluster.create_cluster(["size=256m"] * len(SERVER_IDS), create_options=("--shards-per-server", 1))
-        replica_count = len(list(cluster.directory.glob("server/*/replicas/*")))
-        wait_until(lambda: count_events(cluster, "replication.checkpoint_written") >= replica_count)
+        wait_for_first_flushes(cluster)
         cluster.run("put", "-", "/file", input="content")
         yield cluster
 
@@ -63,3 +70,73 @@ def test_lost_majority_of_logs_waits_for_the_operator(cluster, lost_log_ids):
     cluster.wait_until_healthy()
     cluster.run("put", "-", "/new", input="content")
     assert cluster.run("get", "/new", "-").stdout == "content"
+
+
+def is_serving(cluster):
+    result = cluster.run("status", "--json", check=False)
+    return result.returncode == 0 and json.loads(result.stdout)["serving"]
+
+
+def test_single_server_notices_damage_to_its_last_batch(start_cluster):
+    cluster = start_cluster(1, 0, 1)
+    cluster.wait_for_rebalance()
+    content = os.urandom(64)
+    with hlfs.Client(cluster.client_config) as client:
+        client.write_bytes("/file", content)
+        cluster.kill_server(0)
+    for path in cluster.get_data_directory(0).glob("log/*.segment"):
+        path.write_bytes(path.read_bytes().replace(content, bytes([content[0] ^ 1]) + content[1:]))
+    process = cluster.start_server(0)
+    wait_until(lambda: process.poll() is not None or is_serving(cluster)
+               or "RESTORE_REQUIRED" in cluster.get_problem_codes())
+    if is_serving(cluster):
+        names = cluster.run("ls", "/").stdout.split()
+        with expect_failure("damaged-last-batch-drops-write", is_intermittent=True):
+            assert names == ["file"]
+
+
+@pytest.mark.native_only
+def test_reset_log_gives_no_wrong_answer_before_the_repair(start_cluster):
+    cluster = start_cluster(1)
+    cluster.wait_for_rebalance()
+    wait_for_first_flushes(cluster)
+    with hlfs.Client(cluster.client_config) as client:
+        client.write_bytes("/reference", b"ACGT")
+        for index in range(16):
+            client.link("/reference", f"/link{index}")
+        for _ in range(600):  # Only the file's home fills its write buffer, and flushes.
+            client.setxattr("/reference", "user.filler", os.urandom(60_000))
+    cluster.kill_server(0)
+    directory = cluster.get_data_directory(0) / "log"
+    shutil.rmtree(directory)
+    directory.mkdir()
+    (directory / "reset").touch()
+    cluster.start_server(0)
+    wait_until(lambda: is_serving(cluster) or "SHARD_AWAITS_REBUILD" in cluster.get_problem_codes())
+    if not is_serving(cluster):
+        cluster.run("fsck", "--repair-names")
+    with hlfs.Client(cluster.client_config, timeout=20) as client, \
+            expect_failure("reset-log-serves-before-repair", is_intermittent=True):
+        try:
+            link_count = client.stat("/reference").st_nlink if client.exists("/reference") else 0
+            names = client.listdir("/")
+        except OSError as error:  # Other flushes can leave a half-applied handoff, for which calls time out.
+            raise AssertionError("a serving shard does not answer") from error
+        assert len(names) == link_count
+
+
+def test_copies_from_just_before_a_crash_do_not_serve_without_a_restore(machines, tmp_path):
+    machines.create_cluster(*SERVER_IDS)
+    machines.wait_for_rebalance()
+    with hlfs.Client(machines.write_config(*SERVER_IDS)) as client:
+        client.write_bytes("/old", b"content")
+        with pause_processes(*(process.pid for process in machines.processes.values())):
+            shutil.copytree(machines.directory / "server", tmp_path / "copies")
+        client.write_bytes("/new", b"content")
+        machines.kill_machines(*SERVER_IDS)
+    shutil.rmtree(machines.directory / "server")
+    shutil.copytree(tmp_path / "copies", machines.directory / "server")
+    machines.start_machines(*SERVER_IDS)
+    wait_until(lambda: is_serving(machines) or "RESTORE_REQUIRED" in machines.get_problem_codes())
+    with expect_failure("recent-copy-passes-as-restart", is_intermittent=True):
+        assert "RESTORE_REQUIRED" in machines.get_problem_codes() or not is_serving(machines)

@@ -5,6 +5,7 @@ import mmap
 import os
 import random
 import subprocess
+import sys
 import time
 
 import pytest
@@ -14,10 +15,22 @@ from mount_support import LIBC, requires_fuse
 from test_installation import run_command
 from test_mount_concurrent_content import PAGE_SIZE, iterate_until_deadline, repeat_call, run_processes
 from test_mount_isolation import NOBODY, has_fusectl, user_cluster, user_directory  # noqa: F401
+from test_mount_name_limits import hide_mount_point
 
 pytestmark = requires_fuse
 
 PR_SET_DUMPABLE = 4
+# mmap.mmap would keep a duplicate of the descriptor.
+MAPPING_READER_SCRIPT = """
+import ctypes, mmap, resource, sys
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+with open(sys.argv[1], "rb") as file:
+    address = libc.mmap(None, 4 * mmap.PAGESIZE, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
+input("mapped\\n")
+print(ctypes.string_at(address + mmap.PAGESIZE, 1).decode())
+"""
 
 
 def rewrite_file(descriptor):
@@ -113,3 +126,17 @@ def test_seek_to_the_end_does_not_stall_after_a_local_truncation(directories):
             assert reader.seek(0, os.SEEK_END) == 0
             durations.append(time.monotonic() - start_time)
     assert min(durations) < 1
+
+
+@pytest.mark.native_only
+def test_mapping_of_a_truncated_file_is_readable_below_a_hidden_mount_point(start_cluster):
+    cluster = start_cluster(1, 2)
+    (cluster.get_mount(1) / "file").write_bytes(b"x" * 4 * PAGE_SIZE)
+    with subprocess.Popen([sys.executable, "-uc", MAPPING_READER_SCRIPT, cluster.get_mount(0) / "file"],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        assert reader.stdout.readline() == b"mapped\n"
+        with hide_mount_point(cluster.get_mount(0)):
+            os.truncate(cluster.get_mount(1) / "file", PAGE_SIZE + 1)
+            output = reader.communicate(b"\n")[0]
+    with expect_failure("hidden-mount-refuses-truncated-page", is_intermittent=True):
+        assert (reader.returncode, output) == (0, b"x\n")

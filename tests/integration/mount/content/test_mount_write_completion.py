@@ -204,3 +204,14 @@ def test_killed_process_with_a_dirty_mapping_ends_in_an_outage(start_cluster):
             status = process.poll()
     with expect_failure("killed-mapper-hangs", is_intermittent=True):
         assert status == -signal.SIGKILL
+
+
+@pytest.mark.native_only
+def test_reader_that_sees_a_write_sees_the_earlier_one_before_a_gap(directories):
+    offset = 8 << 20
+    with open(directories[0] / "file", "wb") as writer, open(directories[1] / "file", "rb") as reader:
+        os.pwrite(writer.fileno(), b"1", 0)
+        os.pwrite(writer.fileno(), b"2" * offset, offset)
+        wait_until(lambda: os.pread(reader.fileno(), 1, offset) == b"2", poll_seconds=0.001)
+        with expect_failure("later-write-is-visible-first", is_intermittent=True):
+            assert os.pread(reader.fileno(), 1, 0) == b"1"

@@ -11,8 +11,10 @@ import time
 import pytest
 
 from background_calls import repeat_in_background
+from known_issues import expect_failure
+from local_cluster import import_hlfs
 from mount_support import AT_FDCWD, LIBC, requires_fuse
-from test_mount_isolation import mount_in_pid_namespace
+from test_mount_isolation import NOBODY, mount_in_pid_namespace
 
 pytestmark = requires_fuse
 
@@ -145,3 +147,50 @@ def test_path_descriptor_can_be_reopened_after_a_failed_unlink(directories):
                 assert file.read() == "new"
         finally:
             os.close(descriptor)
+
+
+@contextlib.contextmanager
+def check_permissions_as_nobody():
+    """Affects only the calling thread."""
+    LIBC.setfsuid(NOBODY)
+    try:
+        yield
+    finally:
+        LIBC.setfsuid(0)
+
+
+def link_until_denied(client, local):
+    """`client` replaces the source, and at the same time removes the directory's write permission."""
+    threads = [threading.Timer(0.01, client.chmod, [f"/{local.name}", 0o755]),
+               threading.Timer(0.01, client.rename, [f"/{local.name}/second", f"/{local.name}/source"])]
+    for thread in threads:
+        thread.start()
+    with contextlib.suppress(OSError):
+        while threads[0].is_alive():
+            with check_permissions_as_nobody():
+                os.link(local / "source", local / "target")
+            os.unlink(local / "target")
+    for thread in threads:
+        thread.join()
+    client.chmod(f"/{local.name}", 0o777)
+
+
+@pytest.mark.native_only
+def test_link_of_a_deleted_file_fails_after_a_denied_link(start_cluster):
+    cluster = start_cluster(1)
+    mount_point = cluster.directory / "local"
+    with mount_in_pid_namespace(cluster, mount_point), import_hlfs().Client(cluster.client_config) as client:
+        for name in map(str, range(100)):
+            client.mkdir(f"/{name}")
+            client.chmod(f"/{name}", 0o777)
+            for file_name in ("source", "second", "opened", "replacement"):
+                client.write_bytes(f"/{name}/{file_name}", b"")
+                client.chown(f"/{name}/{file_name}", NOBODY, NOBODY)
+            link_until_denied(client, mount_point / name)
+            client.rename(f"/{name}/opened", f"/{name}/source")
+            with check_permissions_as_nobody(), open(mount_point / name / "source", "rb") as file:
+                client.rename(f"/{name}/replacement", f"/{name}/source")
+                result = LIBC.linkat(AT_FDCWD, b"/proc/self/fd/%d" % file.fileno(), AT_FDCWD,
+                                     bytes(mount_point / name / "target"), AT_SYMLINK_FOLLOW)
+            with expect_failure("link-after-denied-repetition-links-other-file", is_intermittent=True):
+                assert result != 0
