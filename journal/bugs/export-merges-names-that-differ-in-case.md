@@ -7,5 +7,6 @@ Status: fixed
 - **Cause:** Two jobs of `sync` passed the check for a missing name together. `get -r` replaces any file.
 - **Fix:** A mutex covers that check and the rename. If two names of a listing differ only in case, `get -r` and fsspec probe the target with a temporary file, and report all but one.
 - **Rejected:** `RENAME_NOREPLACE` would need a fallback for file systems that lack it, such as NFS.
-- **Limit:** `get -r` folds only ASCII letters, and compares only the names of one listing. After a rename that changes only the case, `sync` fails until the target's entry is renamed too.
+- **Limit:** `get -r` compares only the names of one listing, and knows no Unicode normalization. After a rename that changes only the case, `sync --delete` fails once and deletes the old name, as on a full target.
+- **Wrong guesses:** A second tester model showed that folding only ASCII letters is not enough, and that such a rename blocked all deletions for ever.
 - **Test:** `test_export_targets.py::test_export_fails_if_its_target_merges_two_names`.

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/locale/encoding_utf.hpp>
 #include <unordered_map>
 
 #include "library/temporary_path.h"
@@ -11,13 +12,12 @@
 namespace hlfs {
 namespace {
 
-std::string fold_case(const std::string& name) { return boost::to_lower_copy(name, std::locale::classic()); }
-
 Result<bool> ignores_case(FileTree& target, const TreeDirectory& directory) {
   const TargetPath probe{make_temporary_path(join_path(directory.path, "CASE")), &directory};
   HLFS_TRY(target.create_open_file(probe, S_IRUSR | S_IWUSR));
-  const Result<TreeEntry> folded =
-      target.get_entry(join_path(directory.path, fold_case(get_last_name(probe.path))), FinalSymlink::kNoFollow);
+  const Result<TreeEntry> folded = target.get_entry(
+      join_path(directory.path, boost::to_lower_copy(get_last_name(probe.path), std::locale::classic())),
+      FinalSymlink::kNoFollow);
   HLFS_TRY(target.unlink(probe));
   if (is_missing(folded)) return false;
   HLFS_TRY(folded);
@@ -26,11 +26,17 @@ Result<bool> ignores_case(FileTree& target, const TreeDirectory& directory) {
 
 }  // namespace
 
+std::wstring fold_case(std::string_view name) {
+  static const std::locale kUnicodeLocale("C.UTF-8");
+  return boost::to_upper_copy(boost::locale::conv::utf_to_utf<wchar_t>(name.data(), name.data() + name.size()),
+                              kUnicodeLocale);
+}
+
 Result<std::set<std::string>> find_case_collisions(FileTree& target, const TreeDirectory& directory,
                                                    const std::vector<DirectoryEntry>& entries) {
   std::set<std::string> names;
   if (!target.is_local()) return names;
-  std::unordered_map<std::string, std::string_view> least_names;
+  std::unordered_map<std::wstring, std::string_view> least_names;
   for (const DirectoryEntry& entry : entries) {
     const auto [least, is_new] = least_names.try_emplace(fold_case(entry.name), entry.name);
     if (is_new) continue;

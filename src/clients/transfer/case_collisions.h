@@ -1,4 +1,4 @@
-// Finds the names that a local target cannot tell apart, because it ignores the case of ASCII letters.
+// Finds the names that a local target cannot tell apart, because it ignores case.
 #pragma once
 
 #include <set>
@@ -6,6 +6,9 @@
 #include "transfer/file_tree.h"
 
 namespace hlfs {
+
+// The result omits the bytes that are not UTF-8.
+std::wstring fold_case(std::string_view name);
 
 // Returns the `entries` whose names equal a lesser one in the target's `directory`. Accesses that only if two names
 // differ in nothing but case.

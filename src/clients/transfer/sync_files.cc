@@ -97,7 +97,7 @@ Status FileSynchronizer::replace_other_type(const SyncName& name, const TreeEntr
   const Status status = remover_.check_replacement(name, source, target);
   if (!is_symlink(source.attributes)) HLFS_TRY(status);
   run_.record_metadata_status(name.make_paths(), status);
-  if (!status || run_.defer_replacement()) return {};
+  if (!status || run_.defer_replacement(name)) return {};
   HLFS_TRY(read_expected_metadata(run_, name.make_paths().source, source));  // Reports an ACL.
   if (is_directory(target.attributes)) HLFS_TRY(remover_.remove_tree(name, target));
   add_name(name, source, is_directory(target.attributes) ? nullptr : &target, false);

@@ -2,6 +2,26 @@
 
 namespace hlfs {
 
+bool contains_ancestor(const PathSet& paths, std::string_view path) {
+  while (!paths.contains(path)) {
+    const size_t separator_index = path.rfind('/');
+    if (separator_index == std::string_view::npos) return false;
+    path = path.substr(0, separator_index);
+  }
+  return true;
+}
+
+bool SyncRun::defer_replacement(const SyncName& name) {
+  const std::lock_guard lock(mutex_);
+  if (defers_replacements) deferred_paths.insert(name.make_paths().source);
+  return defers_replacements;
+}
+
+void SyncRun::add_respelled_name(const SyncName& name) {
+  const std::lock_guard lock(mutex_);
+  respelled_paths_.insert(name.make_paths().source);
+}
+
 void SyncRun::add_job(SyncName name, std::function<Status(const SyncName&)> function) {
   pool.add_job([this, name = std::move(name), function = std::move(function)] {
     if (!is_stopped()) record_status(name.make_paths(), function(name));
@@ -9,7 +29,10 @@ void SyncRun::add_job(SyncName name, std::function<Status(const SyncName&)> func
 }
 
 void SyncRun::record_status(const CopyPaths& paths, const Status& status) {
-  if (!status && !has_error(status, ErrorCode::kNoSpace)) has_failed_copy_ = true;
+  if (!status && !has_error(status, ErrorCode::kNoSpace)) {
+    const std::lock_guard lock(mutex_);
+    if (!has_error(status, ErrorCode::kExists) || !respelled_paths_.contains(paths.source)) has_failed_copy_ = true;
+  }
   record_metadata_status(paths, status);
 }
 

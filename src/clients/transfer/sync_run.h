@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "transfer/file_copy.h"
 #include "transfer/tree_sync.h"
@@ -35,6 +36,11 @@ struct SyncName {
   TargetPath make_target_path() const { return {join_path(parent->target.path, name), &parent->target}; }
 };
 
+using PathSet = std::set<std::string, std::less<>>;
+
+// Whether `paths` has `path` or a directory above it.
+bool contains_ancestor(const PathSet& paths, std::string_view path);
+
 // Thread-safe.
 class SyncRun {
  public:
@@ -62,7 +68,9 @@ class SyncRun {
   // An entry of the target may then be the only copy of a renamed file, so nothing is deleted.
   bool may_lack_files() const { return has_failed_copy_ || has_source_changed; }
   // Returns whether an entry must keep its type in this pass, which then needs a second one.
-  bool defer_replacement() { return defers_replacements && (has_deferred_replacement = true); }
+  bool defer_replacement(const SyncName& name);
+  // For a new `name` that equals an extra entry's in another case. Only the deletion of that can end its kExists.
+  void add_respelled_name(const SyncName& name);
 
   // Fails if two directories are one. A mount can give a directory a path in both trees.
   Status check_distinct(const CopyPaths& paths, const TreeEntry& source_directory, const TreeEntry& target_directory);
@@ -93,7 +101,7 @@ class SyncRun {
   Timestamp ancestor_rename_time = 0;  // The latest one of the directories above a source in the cluster.
 
   bool defers_replacements = false;
-  std::atomic<bool> has_deferred_replacement = false;
+  PathSet deferred_paths;  // Of the source. Read only after the walk.
   std::atomic<bool> has_source_changed = false;
   std::atomic<bool> is_aborted = false;
   std::atomic<bool> is_target_full = false;
@@ -103,6 +111,7 @@ class SyncRun {
   std::atomic<bool> has_failed_copy_ = false;
   std::mutex mutex_;
   Status status_;  // The first error.
+  PathSet respelled_paths_;
 };
 
 inline Result<TreeEntry> get_child_entry(FileTree& tree, const TreeDirectory& directory, const std::string& name) {

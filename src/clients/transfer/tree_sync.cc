@@ -7,6 +7,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <set>
 
+#include "transfer/case_collisions.h"
 #include "transfer/sync_comparison.h"
 #include "transfer/sync_directory_origin.h"
 #include "transfer/sync_files.h"
@@ -56,22 +57,14 @@ class TreeSynchronizer {
     return sum;
   }
 
-  bool is_deferred(std::string_view source_path) const {
-    while (!deferred_directories_.contains(source_path)) {
-      const size_t separator_index = source_path.rfind('/');
-      if (separator_index == std::string_view::npos) return false;
-      source_path = source_path.substr(0, separator_index);
-    }
-    return true;
-  }
-
   // If no directory has changed between its two listings, the first ones were all current at one instant.
   void check_listings() {
     std::this_thread::sleep_for(time_granularity_);
     std::atomic<size_t> hash = 0;
     const TreeVisitor visitor{
         [&](const TreeDirectory& directory, const TreeEntry& entry, const std::vector<DirectoryEntry>& children) {
-          if (!is_deferred(directory.path)) hash += hash_listing(directory.path, entry, children);
+          if (!contains_ancestor(run_.deferred_paths, directory.path))
+            hash += hash_listing(directory.path, entry, children);
         },
         [&](const std::string& path, const Error& error) {
           run_.record_status({path, run_.root_paths.target}, Failure(error));
@@ -83,11 +76,11 @@ class TreeSynchronizer {
   // An extra entry can be the old name of a new copy, so it stays until that is durable. A full target needs its space.
   Status finish_removals() {
     if (run_.is_aborted || run_.progress.is_canceled) return {};
-    if (run_.may_lack_files() && (remover_.has_extra_entries() || run_.has_deferred_replacement)) {
+    if (run_.may_lack_files() && (remover_.has_extra_entries() || !run_.deferred_paths.empty())) {
       return make_error(ErrorCode::kBusy, "nothing is deleted, because {}; repeat the command",
                         run_.has_source_changed ? "the source changed meanwhile" : "a copy has failed");
     }
-    if (run_.has_deferred_replacement) return flush_target();
+    if (!run_.deferred_paths.empty()) return flush_target();
     const bool needs_other_parts = options_.part_count > 1 && !options_.is_dry_run && !run_.is_target_full;
     if (needs_other_parts && !run_.get_status()) return {};
     if (needs_other_parts || remover_.has_extra_entries()) HLFS_TRY(flush_target());
@@ -133,11 +126,7 @@ class TreeSynchronizer {
     if (is_listed_in_target) target = target_.open_child(parent->target, name.name, FinalSymlink::kNoFollow);
     if (target && !is_directory(target->attributes)) {
       HLFS_TRY(remover_.check_replacement(name, source, *target));
-      if (run_.defer_replacement()) {
-        const std::lock_guard lock(mutex_);
-        deferred_directories_.insert(paths.source);
-        return {};
-      }
+      if (run_.defer_replacement(name)) return {};
       const Status status = remover_.remove_tree(name, *target);
       // Another part may have replaced it.
       if (!has_error(status, ErrorCode::kUnexpectedFile) && !has_error(status, ErrorCode::kIsDirectory)) {
@@ -274,6 +263,7 @@ class TreeSynchronizer {
     std::ranges::sort(entries, std::greater(), &DirectoryEntry::name);
     ExtraNames extra_names;
     for (const DirectoryEntry& entry : target_entries) extra_names.emplace(entry.name, entry.type);
+    if (options_.deletes_extra_entries && target_.is_local()) add_respelled_names(visit, entries, extra_names);
     std::vector<std::string> new_names;
     std::vector<std::string> common_names;
     for (const DirectoryEntry& entry : entries) {
@@ -287,6 +277,20 @@ class TreeSynchronizer {
     for (std::string& name : new_names) files_.add_new_file({visit, std::move(name)});
     files_.add_common_files(visit, std::move(common_names));
     add_removal_jobs(visit, entries, extra_names);
+  }
+
+  void add_respelled_names(const SyncVisitPointer& visit, const std::vector<DirectoryEntry>& entries,
+                           ExtraNames target_names) {
+    std::vector<std::string_view> new_names;
+    for (const DirectoryEntry& entry : entries) {
+      if (target_names.erase(entry.name) == 0) new_names.emplace_back(entry.name);
+    }
+    if (new_names.empty() || target_names.empty()) return;
+    std::set<std::wstring> folded_names;
+    for (const auto& [name, type] : target_names) folded_names.insert(fold_case(name));
+    for (const std::string_view name : new_names) {
+      if (folded_names.contains(fold_case(name))) run_.add_respelled_name({visit, std::string(name)});
+    }
   }
 
   void add_removal_jobs(const SyncVisitPointer& visit, const std::vector<DirectoryEntry>& source_entries,
@@ -320,8 +324,7 @@ class TreeSynchronizer {
   FileSynchronizer files_{run_, remover_};
   std::optional<PartRecords> parts_;  // Set before the first job.
   std::atomic<size_t> listings_hash_ = 0;
-  std::mutex mutex_;  // Guards the next three members while the jobs of the first walk run.
-  std::set<std::string, std::less<>> deferred_directories_;  // Of the source. The first walk does not list them.
+  std::mutex mutex_;  // Guards the next two members while jobs run.
   Duration time_granularity_{};
   std::map<uint64_t, TreeDirectory> target_file_systems_;  // By device.
 };
@@ -331,7 +334,8 @@ class TreeSynchronizer {
 Status sync_trees(FileTree& source, FileTree& target, const CopyPaths& paths, const SyncOptions& options,
                   TransferProgress& progress) {
   std::mutex mutex;
-  std::set<std::string> failed_paths;
+  PathSet failed_paths;
+  PathSet deferred_paths;
   SyncOptions pass_options = options;
   pass_options.on_error = [&](const CopyPaths& error_paths, const Error& error) {
     if (options.on_error) options.on_error(error_paths, error);
@@ -342,12 +346,15 @@ Status sync_trees(FileTree& source, FileTree& target, const CopyPaths& paths, co
     SyncRun run(source, target, paths, pass_options, progress);
     run.defers_replacements = !options.is_dry_run;
     Status status = TreeSynchronizer(run).sync_all();
-    if (!run.has_deferred_replacement || run.may_lack_files() || run.is_aborted || progress.is_canceled) return status;
+    if (run.deferred_paths.empty() || run.may_lack_files() || run.is_aborted || progress.is_canceled) return status;
     if (!run.is_target_full) pass_options.compares_content = false;
+    deferred_paths = std::move(run.deferred_paths);
   }
   // An entry that changes its type can be the old name of a new copy too. The second pass replaces it, and decides its
   // hard links. It reports nothing that the first one has reported.
-  pass_options.on_unsupported_xattr = nullptr;
+  pass_options.on_unsupported_xattr = [&](const std::string& path) {
+    if (options.on_unsupported_xattr && contains_ancestor(deferred_paths, path)) options.on_unsupported_xattr(path);
+  };
   pass_options.on_action = [&](SyncAction action, const std::string& target_path) {
     if (options.on_action && action != SyncAction::kKeep) options.on_action(action, target_path);
   };

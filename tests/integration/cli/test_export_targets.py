@@ -241,20 +241,37 @@ def test_copy_has_the_buffered_writes_of_a_mount(mounted_cluster, directories, t
     assert (content[:4], content[5 * MIB:]) == (b"head", b"tail")
 
 
-@pytest.mark.parametrize("method", ["sync", "get"])
-def test_export_fails_if_its_target_merges_two_names(mounted_cluster, directories, tmp_path, method):
-    source, image, disk = directories[0], tmp_path / "image", tmp_path / "disk"
-    for name in [f"{index}{suffix}" for index in range(50) for suffix in "aA"]:
-        (source / name).write_text(name)
-    disk.mkdir()
+@pytest.fixture
+def exfat_directory(tmp_path):
+    image, directory = tmp_path / "image", tmp_path / "disk"
+    directory.mkdir()
     image.write_bytes(bytes(16 * MIB))
     subprocess.run(["mkfs.exfat", image], check=True)
-    skip_unless_command_succeeds("mount", "-t", "exfat-fuse", "-o", "loop", image, disk)
-    try:
-        for target in [disk / name for name in "1123"]:
-            command = get_export_command(mounted_cluster, method, source, target)
-            result = subprocess.run(command, stderr=subprocess.PIPE, text=True)
-            assert (result.returncode, result.stderr.count(" -> ")) == (1, 50)
-            assert [path.read_text() == path.name for path in target.iterdir()] == [True] * 50
-    finally:
-        subprocess.run(["umount", "--lazy", disk], check=True)
+    skip_unless_command_succeeds("mount", "-t", "exfat-fuse", "-o", "loop", image, directory)
+    yield directory
+    subprocess.run(["umount", "--lazy", directory], check=True)
+
+
+@pytest.mark.parametrize("method", ["sync", "get"])
+def test_export_fails_if_its_target_merges_two_names(mounted_cluster, directories, exfat_directory, method):
+    for name in [f"{index}{suffix}" for index in range(25) for suffix in "aA\u00f6\u00d6"]:
+        (directories[0] / name).write_text(name)
+    for target in [exfat_directory / name for name in "1123"]:
+        command = get_export_command(mounted_cluster, method, directories[0], target)
+        result = subprocess.run(command, stderr=subprocess.PIPE, text=True)
+        assert (result.returncode, result.stderr.count(" -> ")) == (1, 50)
+        assert [path.read_text() == path.name for path in target.iterdir()] == [True] * 50
+
+
+@pytest.mark.parametrize("name", ["Sample", "Sample/file"])
+def test_repeated_sync_follows_a_change_of_case(mounted_cluster, directories, exfat_directory, name):
+    source, target = directories[0], exfat_directory / "copy"
+    (source / name).parent.mkdir(exist_ok=True)
+    (source / name).write_text("content")
+    command = [*get_export_command(mounted_cluster, "sync", source, target), "--delete"]
+    subprocess.run(command, check=True)
+    (source / "Sample").rename(source / "sample")
+    assert subprocess.run(command).returncode == 1 and not list(target.iterdir())
+    wait_until(lambda: not (target / "sample").exists())  # The kernel caches each spelling for a second.
+    subprocess.run(command, check=True)
+    assert read_files(target) == read_files(source)

@@ -232,6 +232,19 @@ def test_sync_reports_an_acl_and_grants_nothing_that_it_denies(mounted_cluster, 
     assert (stat.S_IMODE((sync.target / "file").stat().st_mode), sync.count_actions()) == (0o600, (0, 0, 0, 2))
 
 
+def test_sync_reports_the_acl_of_an_entry_that_changes_its_type(mounted_cluster, directories, tmp_path):
+    sync = Sync(mounted_cluster, tmp_path, directories[0], is_import=True)
+    (sync.source / "run").mkdir(parents=True)
+    sync.target.mkdir()
+    (sync.target / "run").touch()
+    entries = [(1, 6, -1), (2, 0, 2009), (4, 4, -1), (16, 4, -1), (32, 4, -1)]
+    for path in (sync.source / "run/file", sync.source / "other"):
+        path.touch()
+        os.setxattr(path, "system.posix_acl_access",
+                    struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries))
+    assert json.loads(sync.run("--delete", "--json").stdout)["unsupported_xattr_count"] == 2
+
+
 def encode_nfs4_acl(text):
     """`text` has the entries of nfs4_getfacl, with spaces between them."""
     value = struct.pack(">I", len(text.split()))
