@@ -9,5 +9,6 @@ Status: fixed
 **Cause.** `is_snapshot_due` compares the clock with `last_scheduled_time`, which `SnapshotCoordinator::apply_change` keeps across changes of the schedule.
 
 **Fix.** A request that changes the interval clears `last_scheduled_time`. One that repeats it does not, because each further snapshot would delete the oldest one.
+Names have whole seconds, so that snapshot waits for the next second if its name exists. A second tester model found that it failed otherwise.
 
 **Test.** `test_snapshot_schedule_changes.py::test_second_schedule_takes_a_snapshot_at_once`.

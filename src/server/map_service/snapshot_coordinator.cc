@@ -257,6 +257,8 @@ Task<Status> SnapshotCoordinator::create_scheduled_snapshot() {
   proto::SnapshotChange::Creation creation;
   const std::time_t seconds = Duration(runtime_.get_wall_time()) / 1s;
   creation.set_name(fmt::format("{}{:%Y%m%dT%H%M%SZ}", kScheduledNamePrefix, fmt::gmtime(seconds)));
+  // A new interval makes a snapshot due at once, which can be in the second of the previous one.
+  if (std::ranges::count(get_catalog().snapshots(), creation.name(), &Record::name) > 0) co_return Status{};
   creation.set_request_token(runtime_.generate_random());
   while (true) {
     const Status status = co_await attempt_snapshot(creation, /*is_scheduled=*/true);
