@@ -47,7 +47,7 @@ It also showed that one mount's expiry made the writes of all holders late.
 
 The record starts when a client changes a file that another one has changed or has a delegation of, and lasts as long as the file. A file that only one client writes has none.
 The inode has the latest 32 ranges, which then become a segment row. Beyond 2,048 segments the oldest one is merged. A truncation to 0 bytes erases the segments.
-Only a late write reads them, from the newest one back to its own time. They move with the file, and snapshots omit them.
+Only a late write reads them, from the newest one back to the version that its client knew. They move with the file, and snapshots omit them.
 
 | Option | Result |
 |---|---|

@@ -18,10 +18,14 @@ Duration FileState::get_delegation_lifetime() const {
 WriteFence FileState::make_fence(Timestamp now, uint64_t known_version, bool is_mapped) const {
   Timestamp contact_time =
       is_mapped ? delegation_.lapsed_contact_time.value_or(delegation_.contact_time) : delegation_.contact_time;
-  if (Duration(contact_time - now) > get_delegation_lifetime()) contact_time = 0;  // See record_contact.
+  // The cluster's time has stepped back since that contact.
+  if (Duration(contact_time - now) > get_delegation_lifetime())
+    contact_time = now - session_.get_options().handle_renewal_interval.count();
   // A store precedes the writeback of its page by an unknown time.
-  const WriteFence fence{is_mapped ? contact_time : now, contact_time + get_delegation_lifetime().count(),
-                         is_mapped ? delegation_.known_version : known_version};
+  const WriteFence fence{
+      is_mapped ? contact_time : now, contact_time + get_delegation_lifetime().count(),
+      is_mapped ? delegation_.known_version : known_version, /*lacks_delegation=*/false,
+      /*follows_reply=*/Duration(now - delegation_.reply_time) < session_.get_options().handle_renewal_interval};
   // A writer that continues after a pause learns of a refusal only from the late writes that precede this one.
   const WriteFence first = has_writes() ? writes_.find_first_properties()->fence : fence;
   const bool are_both_late = std::max(first.lapse_time, fence.lapse_time) <= now;
@@ -29,17 +33,19 @@ WriteFence FileState::make_fence(Timestamp now, uint64_t known_version, bool is_
 }
 
 // No recall orders a truncation after the writes of a library client, so one that is only slow may follow it. Returns
-// false if the client may have been silent for handle_renewal_interval since `write`.
+// false if the client may have been silent at `write`, or for handle_renewal_interval since.
 bool FileState::renew_fence(const PendingWrite& write) {
   const Timestamp now = session_.get_router().get_clock().generate_timestamp();
   const Timestamp lapse_time = delegation_.contact_time + get_delegation_lifetime().count();
   // An earlier repetition has advanced the fence's buffer_time.
   const Timestamp buffer_time = std::min(write.properties.fence.buffer_time, write.properties.time);
   // A write that directly follows an outage is late from its start, because no renewal has been answered yet.
-  const bool is_recent = std::chrono::abs(Duration(now - buffer_time)) < session_.get_options().handle_renewal_interval;
+  const bool is_recent = write.properties.fence.follows_reply &&
+                         std::chrono::abs(Duration(now - buffer_time)) < session_.get_options().handle_renewal_interval;
   const bool has_lapsed = now >= lapse_time || delegation_.lapse_end_time >= buffer_time || buffer_time > now;
   if (write.properties.is_retained || (has_lapsed && !is_recent)) return false;
-  writes_.replace_fence(write.sequence, {now, lapse_time, attributes_.data_version(), /*lacks_delegation=*/true});
+  writes_.replace_fence(write.sequence, {now, lapse_time, attributes_.data_version(), /*lacks_delegation=*/true,
+                                         write.properties.fence.follows_reply});
   return true;
 }
 

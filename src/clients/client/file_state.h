@@ -115,6 +115,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
     // The contact before a lapse, until the mappings have no stores that may predate its end.
     std::optional<Timestamp> lapsed_contact_time;
     Notifier lapse_ended;
+    Timestamp reply_time = 0;              // When any reply last had the file's attributes.
     uint64_t known_version = 0;            // The latest data_version that was observed outside a lapse.
     Instant recall_time = Instant::min();  // Only a later renewal shows whether that client has taken a delegation.
     bool is_requested = false;

@@ -18,6 +18,7 @@ struct WriteFence {
   Timestamp lapse_time = 0;
   uint64_t known_version = 0;
   bool lacks_delegation = false;
+  bool follows_reply = false;  // Of the file's home, within a renewal interval. Not sent.
 };
 
 struct WriteProperties {

@@ -156,18 +156,21 @@ void record_changed_range(const ShardOptions& options, Batch& rows, Inode& inode
 }
 
 std::vector<proto::ChangedRange> list_changed_ranges(Batch& rows, const Inode& inode, uint64_t begin, uint64_t end,
-                                                     Timestamp time) {
+                                                     uint64_t known_version) {
   using Interval = boost::icl::right_open_interval<uint64_t>;
   std::vector<proto::ChangedRange> changes;
   // The bytes without an exact change among the later ones.
   boost::icl::interval_set<uint64_t, std::less, Interval> remaining(Interval(begin, end));
+  bool has_known_change = false;  // The earlier segments then have only known ones.
   const auto add_ranges = [&](const Ranges& ranges) {
     for (const proto::ChangedRange& range : ranges) {
+      const bool is_known = range.base_version() < known_version;
+      has_known_change |= is_known;
       if (range.end() <= begin || end <= range.begin()) continue;
       const Interval interval(range.begin(), range.end());
       // The intersection operator would copy `remaining`.
       for (auto [part, last] = remaining.equal_range(interval); part != last; ++part) {
-        if (get_change_time(range) < time) break;
+        if (is_known) break;
         proto::ChangedRange& change = changes.emplace_back(range);
         change.set_begin(std::max(part->lower(), range.begin()));
         change.set_end(std::min(part->upper(), range.end()));
@@ -180,7 +183,7 @@ std::vector<proto::ChangedRange> list_changed_ranges(Batch& rows, const Inode& i
   proto::ChangeSegment segment;  // Reused, because its allocations cost more than parsing.
   segment.set_earlier_change_time(history.change_time());
   for (uint64_t index = history.total_count();
-       segment.earlier_change_time() >= std::max<Timestamp>(time, 1) && !remaining.empty(); --index) {
+       segment.earlier_change_time() != 0 && !has_known_change && !remaining.empty(); --index) {
     const uint64_t row_index = index > history.erased_count() ? index : kMergedSegmentIndex;
     parse_row(rows.get_bytes(make_change_segment_key(inode.get_id(), row_index)).value_or(""), segment);
     add_ranges(segment.ranges());

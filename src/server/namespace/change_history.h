@@ -29,8 +29,9 @@ boost::dynamic_bitset<uint8_t> decode_mask(std::string_view mask, size_t length)
 void record_changed_range(const ShardOptions& options, Batch& rows, Inode& inode, proto::ChangedRange change,
                           std::string_view byte_mask);
 
-// Returns the changes at or after `time` that no later change has replaced, clipped to [begin, end).
+// Returns the changes after the data_version `known_version` that no later change has replaced, clipped to [begin,
+// end).
 std::vector<proto::ChangedRange> list_changed_ranges(Batch& rows, const Inode& inode, uint64_t begin, uint64_t end,
-                                                     Timestamp time);
+                                                     uint64_t known_version);
 
 }  // namespace hlfs

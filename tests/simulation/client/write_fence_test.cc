@@ -67,10 +67,10 @@ class WriteFenceTest : public ClientFixture, public FileObserver {
     simulator_.run_for(kTimeout);
     return status.value();
   }
-  void step_server_clocks(Duration step) {
+  void step_server_clocks(Duration step, Duration wait = 1min) {
     for (size_t index = 0; index < cluster_.get_server_count(); ++index)
       cluster_.get_server(index).get_process().step_wall_clock(step);
-    simulator_.run_for(1min);
+    simulator_.run_for(wait);
   }
   void commit_other_records() {
     for (uint64_t index = 0; index < kRecordCount; ++index) commit_other_write(2 * index, "2");
@@ -456,18 +456,59 @@ TEST_F(WriteFenceTest, RetryKeepsItsOutputInAFileThatWasOpenDuringAStepBack) {
   }
 }
 
-TEST_F(WriteFenceTest, LibraryWriteAtTheEndOfAnOutageFollowsAConcurrentChange) {
+TEST_F(WriteFenceTest, WriteDuringAStepBackReplacesAnEarlierChangeOrFails) {
+  for (Duration delay = 0s; delay < 2s; delay += 100ms) {
+    step_server_clocks(2h);
+    create_file(".....");
+    commit_other_write(0, "older");
+    step_server_clocks(-2h, delay);
+    ASSERT_OK(run_task(first_.get_attributes("/")));
+    buffer_write(0, "newer");
+    const bool is_stored = run_task(file_->flush()).has_value();
+    EXPECT_EQ(read_file(), is_stored ? "newer" : "older") << "delay_ms=" << delay / 1ms;
+    file_.reset();
+    other_file_.reset();
+    simulator_.run_for(1min);
+  }
+}
+
+TEST_F(WriteFenceTest, RetryKeepsItsOutputAfterARestartWithEarlierClocks) {
   ASSERT_OK(run_task(first_.write_file("/file", Buffer("....."))));
   ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
-  ASSERT_OK_AND_ASSIGN(other_file_, run_task(second_.open_file("/file")));
-  commit_other_write(4, "2");
-  start_partition();
-  simulator_.run_for(20s);
-  const ExpectedEvents events{"delegation.write_fenced"};
-  buffer_write(0, "11");
-  commit_other_write(1, "22");
-  EXPECT_OK(heal_and_flush());
-  EXPECT_EQ(read_file(), "112.2");
+  simulator_.run_for(10min);
+  buffer_write(0, "first");
+  first_machine_.get_process().pause();
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index)
+    cluster_.get_server(index).crash(CrashMode::kPowerLoss);
+  step_server_clocks(-5min, 20s);
+  second_machine_.get_process().step_wall_clock(-5min);
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index) cluster_.get_server(index).start();
+  simulator_.run_for(2min);
+  ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry"))));
+  first_machine_.get_process().resume();
+  EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
+  EXPECT_EQ(read_file(), "retry");
+}
+
+TEST_F(WriteFenceTest, LibraryWriteFollowsAConcurrentChangeOnlyAfterTheEndOfAnOutage) {
+  for (const bool has_reply : {false, true}) {
+    ASSERT_OK(run_task(first_.write_file("/file", Buffer("....."))));
+    ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
+    ASSERT_OK_AND_ASSIGN(other_file_, run_task(second_.open_file("/file")));
+    commit_other_write(4, "2");
+    ASSERT_OK_AND_ASSIGN(const Attributes attributes, run_task(second_.get_attributes("/file")));
+    start_partition();
+    simulator_.run_for(20s);
+    // Like the reply to a read that precedes the reply to the renewal.
+    if (has_reply) ASSERT_OK(first_.get_client().open_file(attributes));
+    const ExpectedEvents events{"delegation.write_fenced"};
+    buffer_write(0, "11");
+    commit_other_write(1, "22");
+    EXPECT_EQ(heal_and_flush().has_value(), has_reply);
+    EXPECT_EQ(read_file(), has_reply ? "112.2" : ".22.2");
+    file_.reset();
+    simulator_.run_for(5s);
+  }
 }
 
 TEST_F(WriteFenceTest, RetryThatPreallocatesKeepsItsOutput) {
