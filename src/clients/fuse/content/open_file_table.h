@@ -65,6 +65,8 @@ class OpenFileTable : private FileObserver {
   Task<Status> sync_file(FileHandle& handle);
   // Precedes a SETATTR with `size` through `handle`.
   Task<Status> admit_truncation(uint32_t thread_id, FileHandle& handle, uint64_t size);
+  // Precedes each SETATTR, which holds the inode's lock: a held write would replace its time and its mode.
+  Task<> finish_divided_append(FileId file_id);
 
   // ---- Locks and closing (open_file_locks.cc) ----
 

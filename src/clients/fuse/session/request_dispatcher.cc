@@ -88,6 +88,7 @@ Task<Result<Attributes>> set_attributes(fuse_req_t request, NodeId node_id, Attr
                                         FileHandle* handle) {
   MountedFileSystem& file_system = get_file_system(request);
   const Caller caller = get_caller(request);
+  co_await file_system.get_open_files().finish_divided_append(file_system.get_state().nodes.get_node(node_id).file_id);
   if (handle != nullptr && changes.size) {
     HLFS_CO_TRY(co_await file_system.get_open_files().admit_truncation(caller.thread_id, *handle, *changes.size));
   }

@@ -1,5 +1,6 @@
 """Writes to one file through two mounts whose callers are outside their PID namespaces."""
 import fcntl
+import mmap
 import os
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from known_issues import expect_failure
 from mount_support import MIB, requires_fuse
 from test_mount_isolation import mount_in_pid_namespace
+from test_mount_large_writes import BLOCK_BYTES, observe_sizes
 
 pytestmark = requires_fuse
 
@@ -56,3 +58,21 @@ def test_rwf_append_keeps_the_append_of_another_mount(paths):
         os.pwritev(file.fileno(), [b"second"], 0, os.RWF_APPEND)
     with expect_failure("unreadable-append"):
         assert paths[1].read_bytes() == b"firstsecond"
+
+
+def test_write_of_one_block_has_no_intermediate_size(paths, directories):
+    """The source has no absent page, at which the kernel would end a request that looks like a whole call."""
+    assert observe_sizes(paths[0].parent, directories[1], lambda: b"x" * BLOCK_BYTES) - {0} == {BLOCK_BYTES}
+
+
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_held_write_keeps_a_later_mtime(paths, mode):
+    data = mmap.mmap(-1, MIB)  # It is aligned, so its only request looks like the first of several.
+    data.write(b"x" * MIB)
+    for _ in range(20):
+        with open(paths[0], mode, buffering=0) as file:
+            file.write(data)
+            os.utime(file.fileno(), (1000, 1000))
+        status = paths[1].stat()
+        assert (status.st_mtime, status.st_size) == (1000, MIB)
+        paths[0].unlink()
