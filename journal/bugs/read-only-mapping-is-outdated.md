@@ -8,10 +8,22 @@ Status: open
   `fuse_file_mmap` sends no request, and neither does a load from a cached page. The mount cannot tell such a mapping from any other reader.
 - **Test:** `test_mount_recalls.py::test_read_only_mapping_has_a_synced_write`.
 
-None of these was built:
+**Failed attempt:** each read-only open takes a delegation, as one with `O_RDWR` does. It gives the right answer, but one stopped reader then stops every writer of its file.
+An inode also has at most 64 delegations, so the 65th mount that reads a shared reference would still be outdated. One run each, at a load average of 130:
+
+| | Present code | With delegations |
+|---|---|---|
+| Outdated loads after 30 calls of `fsync` | 29 | 0 |
+| `open` and `close` of a file | 0.39 to 0.74 ms | 0.83 to 1.14 ms, with a commit |
+| `fsync` beside a paused reader | 1 ms | 14.9 s |
+
+**Proof that a mapping cannot be treated differently** (Linux 6.12.124, `fs/fuse/file.c`). `fuse_file_mmap` sends no request, and `fuse_file_vm_ops` resolves a fault of a cached page with `filemap_map_pages`.
+Its only refusal is `ENODEV` for `FOPEN_DIRECT_IO`, which the open would have to choose for every reader, and which fails every shared mapping. So a fix must recall all readers. That is possible, at these costs.
+
+These were not built:
 
 | Option | Cost |
 |---|---|
-| Each read-only open takes a delegation | Each open of a shared reference would commit a change of its inode. An inode has at most 64 delegations |
 | The `fsync` waits for the subscribed readers | A reader subscribes 500 ms after its open, and again after each change or failover, so the result would remain possible. One paused `tail -f` would delay the writer for 15 s |
+| The `fsync` waits for the readers that [a `chown` reaches](new-owner-refused-on-descriptor.md) | The most promising one: a paused reader costs 300 ms, and an unshared file nothing. But each `fsync` or `close` drops all pages of every reader, where a reader now drops them at most twice per second. The readers that a `chown` misses would remain outdated |
 | A lease from each read-only open, in the leader's memory | The same delay, and every `fsync` after a failover would wait out the leases. [Read leases were deleted](../stopped-client-clocks.md#what-was-deleted) for that reason |

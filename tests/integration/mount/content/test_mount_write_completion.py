@@ -84,13 +84,19 @@ def test_sigterm_flushes_shared_mappings(start_cluster):
     assert (cluster.get_mount(1) / "file").read_bytes() == b"new"
 
 
-def test_syncfs_commits_the_writes_of_open_files(directories):
-    """A stat recalls nothing, so it shows what would survive the loss of the writer's machine."""
-    with open(directories[0] / "file", "wb", buffering=0) as file:
-        file.write(b"data")
-        assert LIBC.syncfs(file.fileno()) == 0
-        with expect_failure("syncfs-skips-buffered-writes", is_intermittent=True):
-            assert (directories[1] / "file").stat().st_size == 4
+def test_syncfs_commits_the_writes_of_open_files(start_cluster):
+    """The mount is killed, because a stat or an open on another one would recall its writes."""
+    cluster = start_cluster(1, 1)
+    descriptor = os.open(cluster.get_mount(0) / "file", os.O_WRONLY | os.O_CREAT)
+    try:
+        os.write(descriptor, b"data")
+        assert LIBC.syncfs(descriptor) == 0
+        kill_process(cluster.get_mount_pid(0))
+    finally:
+        LIBC.close(descriptor)
+    size = cluster.run_json("info", "/file")["size_bytes"]
+    with expect_failure("syncfs-skips-buffered-writes", is_intermittent=True):
+        assert size == 4
 
 
 def test_open_after_syncfs_sees_the_writes_of_open_files(directories):
