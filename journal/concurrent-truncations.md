@@ -21,7 +21,8 @@ The skipped stores survive only if that truncation then fails.
 ## The pages, after the truncation
 
 This recall has no such order, because it concerns all pages. The truncation waits for it, unless its own mount has been unable to finish another
-client's recall for 40 ms. It then returns, and the recall continues. A store of a former value on the other mount can be lost in that short time.
+client's recall for 40 ms. It then returns, and the recall continues. That [lost stores of a former value](bugs/store-lost-after-concurrent-truncations.md), so the home first recalls the pages
+of the removed range, with the rule of the previous section.
 
 The size of the reply is recorded after this wait, because a killed caller would leave an assignment that the kernel never applies. Meanwhile the
 kernel accepts no lower size, so a `READ` of the removed range does not count its failed attempts.

@@ -46,7 +46,8 @@ Task<> FileTable::collect_stores(FileId file_id) {
 }
 
 Task<> FileTable::answer_recall(proto::HolderRecallRequest request, IncomingCall call) {
-  const RecallId recall_id{request.waiter_id(), request.waiter_priority(), get_file_id(request.attributes())};
+  const RecallId recall_id{request.waiter_id(), request.waiter_priority(), get_file_id(request.attributes()),
+                           request.kind()};
   const auto [recall, is_new] = recalls_.try_emplace(recall_id);
   const Future<bool> is_finished = recall->second;
   if (is_new) recall_tasks_.spawn(run_recall(request, recall_id));
@@ -60,13 +61,18 @@ Task<> FileTable::run_recall(proto::HolderRecallRequest request, RecallId recall
   const ScopeGuard on_end([&] { recalls_.extract(recall_id).mapped().set_value(false); });
   const FileId file_id = get_file_id(request.attributes());
   if (const std::shared_ptr<FileState> file = find_file(file_id)) file->record_recall();
+  const proto::RemovedRange& range = request.removed_range();
   if (request.kind() == proto::RECALL_KIND_OUTDATED_PAGES) {
     observe_attributes(request.attributes());
-    if (observer_ != nullptr) co_await observer_->drop_outdated_pages(file_id);
+    if (observer_ != nullptr && request.has_removed_range()) {
+      co_await observer_->collect_removed_stores(file_id, range.begin(), range.end());
+    } else if (observer_ != nullptr) {
+      co_await observer_->drop_outdated_pages(file_id);
+    }
   } else {
     if (observer_ != nullptr) co_await observer_->collect_held_writes(file_id);
     if (request.kind() == proto::RECALL_KIND_ALL_WRITES) co_await collect_stores(file_id);
-    if (const proto::RemovedRange& range = request.removed_range(); observer_ != nullptr && range.begin() < range.end())
+    if (observer_ != nullptr && range.begin() < range.end())
       co_await observer_->collect_removed_stores(file_id, range.begin(), range.end());
     if (const std::shared_ptr<FileState> file = find_file(file_id)) co_await file->wait_for_writes_indefinitely();
   }

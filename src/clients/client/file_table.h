@@ -60,7 +60,7 @@ class FileTable {
  private:
   friend class FileState;
 
-  using RecallId = std::tuple<uint64_t, Timestamp, FileId>;  // See HolderRecallRequest.waiter_id.
+  using RecallId = std::tuple<uint64_t, Timestamp, FileId, proto::RecallKind>;  // See HolderRecallRequest.waiter_id.
 
   std::vector<std::shared_ptr<FileState>> list_files() const;
   Task<> finish_closes(FileId file_id, IncomingCall call);

@@ -219,6 +219,8 @@ class ShardService::Implementation {
     if (is_foreground_request(request)) limits.record_request(start_time + latency);
     statistics_.record_latency(request.message.operation_case(), latency);
     if (request.reply.has_error()) statistics_.record_error(static_cast<ErrorCode>(request.reply.error().code()));
+    if (request.message.set_attributes().has_size() && !request.reply.attributes().write_delegations().empty())
+      co_await recall_truncated_pages(shard_, request);
     if (has_renamed_or_removed_directory(request))
       co_await shard_.leases.wait_for_former_observers(request.message.request_id().is_repeat());
     if (const FileId file_id = get_renamed_or_removed_id(request); shard_.leases.has_observers(file_id)) {

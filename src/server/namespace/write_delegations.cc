@@ -1,6 +1,7 @@
 #include "namespace/write_delegations.h"
 
 #include "common/event_counter.h"
+#include "namespace/change_history.h"
 #include "namespace/content.h"
 #include "namespace/sender_confirmation.h"
 #include "routing/methods.h"
@@ -143,6 +144,17 @@ Task<Status> recall_before_removal(NamespaceShard& shard, Request& request, File
   range.set_begin(begin);
   range.set_end(end);
   return recall_holders(shard, request, file_id, proto::RECALL_KIND_BUFFERED_WRITES, std::move(range));
+}
+
+// The client then recalls all pages, which covers a holder that has not answered. But it cannot wait for a mount that
+// is truncating too. See journal/concurrent-truncations.md.
+Task<> recall_truncated_pages(NamespaceShard& shard, Request& request) {
+  const proto::SetAttributes& message = request.message.set_attributes();
+  proto::RemovedRange range;
+  range.set_begin(message.size());
+  range.set_end(kEndOfFileOffset);
+  std::ignore = co_await recall_holders(shard, request, FileId{message.file_id()}, proto::RECALL_KIND_OUTDATED_PAGES,
+                                        std::move(range));
 }
 
 Task<Status> handle_change_delegation(NamespaceShard& shard, Request& request) {

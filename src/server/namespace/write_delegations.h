@@ -31,6 +31,8 @@ Task<Status> recall_holders(NamespaceShard& shard, Request& request, FileId file
 // Recalls the buffered writes, and the stores in [begin, end).
 Task<Status> recall_before_removal(NamespaceShard& shard, Request& request, FileId file_id, uint64_t begin,
                                    uint64_t end);
+// Follows a committed truncation, once `request` blocks no read. Makes the other mounts drop the removed pages.
+Task<> recall_truncated_pages(NamespaceShard& shard, Request& request);
 
 Task<Status> handle_change_delegation(NamespaceShard& shard, Request& request);
 Task<Status> handle_recall(NamespaceShard& shard, Request& request);

@@ -78,7 +78,9 @@ Task<> OpenFileTable::collect_stores(FileId file_id) {
 Task<> OpenFileTable::collect_removed_stores(FileId file_id, uint64_t begin, uint64_t end) {
   const OpenNode* open_node = find_open_node(file_id);
   if (open_node == nullptr) co_return;
-  co_await truncations_.collect_stores(file_id, begin, open_node->page_cache->collect_changed_pages({begin, end}));
+  const std::shared_ptr<PageCache> page_cache = open_node->page_cache;
+  // The unchanged pages are dropped too, because a later store of their former value would not be written.
+  co_await truncations_.collect_stores(file_id, begin, page_cache->collect_stores({begin, end}));
 }
 
 Task<> OpenFileTable::drop_outdated_pages(FileId file_id) {
