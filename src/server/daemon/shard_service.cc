@@ -14,6 +14,7 @@
 #include "namespace/lookup.h"
 #include "namespace/name_changes.h"
 #include "namespace/orphan_relay.h"
+#include "namespace/owner_change.h"
 #include "namespace/renewal_service.h"
 #include "namespace/retained_copies.h"
 #include "namespace/sender_confirmation.h"
@@ -221,6 +222,7 @@ class ShardService::Implementation {
     if (request.reply.has_error()) statistics_.record_error(static_cast<ErrorCode>(request.reply.error().code()));
     if (request.message.set_attributes().has_size() && !request.reply.attributes().write_delegations().empty())
       co_await recall_truncated_pages(shard_, request);
+    if (has_changed_owner(request)) co_await announce_owner_change(shard_, request);
     if (has_renamed_or_removed_directory(request))
       co_await shard_.leases.wait_for_former_observers(request.message.request_id().is_repeat());
     if (const FileId file_id = get_renamed_or_removed_id(request); shard_.leases.has_observers(file_id)) {

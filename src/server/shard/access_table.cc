@@ -121,7 +121,7 @@ void AccessTable::insert_access(AccessSubject subject, uint64_t client_id, Insta
   Accesses& accesses = recent_[subject.second];
   if (accesses.client_id != client_id) {
     accesses.other_time = std::max(accesses.other_time, std::min(accesses.time, time));
-    if (time > accesses.time) accesses.client_id = client_id;
+    accesses.other_client_id = time > accesses.time ? std::exchange(accesses.client_id, client_id) : client_id;
   }
   accesses.time = std::max(accesses.time, time);
 }
@@ -157,6 +157,17 @@ bool AccessTable::has_later_access(const proto::ShardRequest& request) const {
     }
     return time >= contact_time;
   });
+}
+
+std::vector<uint64_t> AccessTable::list_latest_clients(AccessSubject subject, Instant start_time) const {
+  std::vector<uint64_t> client_ids;
+  for (const Generation* generation : {&recent_, &older_}) {
+    const auto found = generation->find(subject.second);
+    if (found == generation->end()) continue;
+    if (found->second.time >= start_time) client_ids.push_back(found->second.client_id);
+    if (found->second.other_time >= start_time) client_ids.push_back(found->second.other_client_id);
+  }
+  return client_ids;
 }
 
 }  // namespace hlfs

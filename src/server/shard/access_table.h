@@ -7,6 +7,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
 
 #include "common/ids.h"
 #include "proto/shard.pb.h"
@@ -56,12 +57,15 @@ class AccessTable {
 
   // Whether another client may have accessed a changed subject of `request` after the contact of its sender.
   bool has_later_access(const proto::ShardRequest& request) const;
+  // Returns at least the last two clients that have accessed `subject` since `start_time`. Some may repeat.
+  std::vector<uint64_t> list_latest_clients(AccessSubject subject, Instant start_time) const;
 
  private:
   struct Accesses {
     uint64_t client_id = 0;
     Instant time = Instant::min();
     Instant other_time = Instant::min();  // Of the latest access by another client than `client_id`.
+    uint64_t other_client_id = 0;
   };
   using Generation = boost::unordered_flat_map<uint64_t, Accesses>;
 

@@ -75,6 +75,14 @@ bool HandleTable::is_open(FileId file_id) {
          is_in_grace_period();
 }
 
+std::vector<uint64_t> HandleTable::list_clients(FileId file_id) const {
+  std::vector<uint64_t> client_ids;
+  for (auto [handle, last] = find_clients(handles_, file_id); handle != last; ++handle) {
+    if (handle->second.expiry > runtime_.get_time()) client_ids.push_back(handle->first.second);
+  }
+  return client_ids;
+}
+
 void HandleTable::erase_handles(FileId file_id) {
   announce_change(file_id, 0);
   const auto [first, last] = find_clients(handles_, file_id);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "common/ids.h"
 #include "replication/leadership.h"
@@ -43,6 +44,8 @@ class HandleTable {
   // A timeout starts at the latest of the renewal, the file's arrival and Leadership::get_availability_start().
   bool is_alive(FileId file_id, uint64_t client_id) { return get_remaining_timeout(file_id, client_id) > 0s; }
   bool is_open(FileId file_id);
+  // Returns the clients whose latest renewal has not expired.
+  std::vector<uint64_t> list_clients(FileId file_id) const;
   // Returns the connection of the client's latest renewal, or null.
   ChannelHandle find_channel(FileId file_id, uint64_t client_id) {
     return get_handle({file_id, client_id}).channel.lock();

@@ -50,7 +50,10 @@ class FakeKernelCache final : public KernelCache {
     if (!resolve_names) co_return false;
     co_return co_await resolve_names(std::move(names));
   }
-  Task<std::optional<Attributes>> refresh_permissions(NodeAddress) override { co_return std::nullopt; }
+  Task<std::optional<Attributes>> refresh_permissions(NodeAddress address) override {
+    nodes_with_refreshed_permissions.insert(address.node_id);
+    co_return std::nullopt;
+  }
   Task<bool> send_locked_request(NodeAddress) override { co_return true; }
   Task<> refresh_attributes(NodeAddress address) override {
     refreshed_node_ids.push_back(address.node_id);
@@ -64,6 +67,7 @@ class FakeKernelCache final : public KernelCache {
   int queued_request_count = 0;
   mutable int queue_poll_count = 0;
   std::set<NodeId> nodes_with_dropped_pages;
+  std::set<NodeId> nodes_with_refreshed_permissions;
   std::vector<uint64_t> raised_sizes;
   std::optional<uint64_t> cached_size;
   bool is_size_blocked = false;

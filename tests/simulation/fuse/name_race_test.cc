@@ -592,6 +592,26 @@ TEST_F(NameRaceTest, RemoteRenameReturnsAfterTheEntryHasMoved) {
   EXPECT_EQ(resolve_name("done"), node_id);
 }
 
+TEST_F(NameRaceTest, RemoteChownReturnsAfterTheKernelHasRefreshedAnOpenFile) {
+  for (const Duration open_time : {0s, 10s}) {
+    const std::string name = std::to_string(open_time.count());
+    const FileId file_id{create_remotely(name, proto::FILE_TYPE_REGULAR)};
+    const NodeId node_id = resolve_name(name);
+    ASSERT_OK(cluster_.run_task(file_system_.get_open_operations().open_file(make_caller(), node_id, O_RDONLY)));
+    cluster_.get_simulator().run_for(open_time);
+    ASSERT_OK(cluster_.run_task(other_.set_attributes(file_id, {.user_id = 1000})));
+    EXPECT_TRUE(kernel_cache_.nodes_with_refreshed_permissions.contains(node_id));
+  }
+}
+
+TEST_F(NameRaceTest, RemoteChownReturnsAfterTheKernelHasRefreshedAHeldDirectory) {
+  const FileId directory_id{create_remotely("run")};
+  const NodeId node_id = resolve_name("run");
+  change_directory(node_id);
+  ASSERT_OK(cluster_.run_task(other_.set_attributes(directory_id, {.user_id = 1000})));
+  EXPECT_TRUE(kernel_cache_.nodes_with_refreshed_permissions.contains(node_id));
+}
+
 // As with the defaults, a lease outlasts an election.
 class HomeFailoverTest : public NameRaceTest {
  protected:

@@ -1,6 +1,7 @@
 #include "fuse/nodes/owner_monitor.h"
 
 #include <optional>
+#include <vector>
 
 namespace hlfs {
 
@@ -9,6 +10,16 @@ OwnerMonitor::OwnerMonitor(Client& client, NodeTable& nodes, NodeReferences& ref
   references.on_reference_found = [this](const Node& node) {
     if (has_outdated_owner(node) && refreshing_node_ids_.insert(node.id).second) tasks_.spawn(refresh_owner(node.id));
   };
+}
+
+Task<bool> OwnerMonitor::update_owner(FileId file_id) {
+  if (client_.find_open_attributes(file_id)) std::ignore = co_await client_.get_attributes(file_id);
+  std::vector<NodeId> node_ids;
+  for (const Node* node : nodes_.find_nodes(file_id)) {
+    if (has_outdated_owner(*node)) node_ids.push_back(node->id);
+  }
+  for (const NodeId node_id : node_ids) co_await refresh_owner(node_id);
+  co_return true;
 }
 
 bool OwnerMonitor::has_outdated_owner(const Node& node) {

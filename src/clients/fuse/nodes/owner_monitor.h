@@ -14,6 +14,9 @@ class OwnerMonitor {
  public:
   OwnerMonitor(Client& client, NodeTable& nodes, NodeReferences& references, KernelCache& kernel_cache);
 
+  // For the announcement of a change. A directory's lease must have been renewed since.
+  Task<bool> update_owner(FileId file_id);
+
  private:
   // Uses the attributes of a directory's lease or of an open file's latest renewal, and so sends no request.
   bool has_outdated_owner(const Node& node);

@@ -5,10 +5,14 @@
 namespace hlfs {
 namespace {
 
-// Sets `is_finished` when `task` finishes or is canceled.
-Task<> signal_end(Task<> task, Future<bool> is_finished) {
+// The refresh of an owner can wait for a lock of the kernel.
+constexpr Duration kOwnerUpdateTimeout = 1s;
+
+// Sets `is_finished` also if it is canceled.
+Task<> follow_change(MountState& mount, FileId file_id, Future<bool> is_finished) {
   const ScopeGuard on_end([is_finished] { is_finished.set_value(true); });
-  co_await task;
+  co_await mount.paths.wait_for_change(file_id);
+  co_await run_with_timeout(mount.client.get_runtime(), kOwnerUpdateTimeout, mount.owners.update_owner(file_id));
 }
 
 }  // namespace
@@ -20,7 +24,7 @@ void MountedFileSystem::set_client_hooks(ClientOptions& options, MountedFileSyst
   options.on_directory_change = [&file_system](FileId directory_id) -> Task<> {
     if (file_system == nullptr) co_return;
     const Future<bool> is_finished;
-    file_system->change_waits_.spawn(signal_end(file_system->state_.paths.wait_for_change(directory_id), is_finished));
+    file_system->change_waits_.spawn(follow_change(file_system->state_, directory_id, is_finished));
     co_await is_finished.take_value();
   };
   options.on_lease_recall = [&file_system](DirectoryLease lease) -> Task<> {

@@ -3,11 +3,12 @@ import contextlib
 import errno
 import os
 import sys
+import time
 
 import pytest
 
 from known_issues import expect_failure
-from local_cluster import wait_until
+from local_cluster import pause_processes, wait_until
 from mount_support import LIBC, expect_errno
 from test_mount_permissions import OTHER, OWNER, PROJECT_GROUP, create_file, get_mode, switch_user
 from test_mount_permissions import enter_directory  # noqa: F401
@@ -76,10 +77,28 @@ def test_former_owner_cannot_change_the_mode_through_a_descriptor(directories):
     assert get_mode("file") == 0o644
 
 
-def test_new_owner_changes_the_mode_through_an_older_descriptor(directories):
+@pytest.mark.parametrize("create", [os.mknod, os.mkdir])
+def test_new_owner_changes_the_mode_through_an_older_descriptor(directories, create):
+    create("file")
+    start_time = time.monotonic()
+    descriptor = os.open("file", os.O_RDONLY)
+    try:
+        os.chown(directories[1] / "file", OTHER, OTHER)
+        # A chown waits this long for a mount that does not answer.
+        may_be_late = time.monotonic() - start_time >= 0.25
+        late_mount = expect_failure("new-owner-refused-on-descriptor", errno.EPERM, is_intermittent=True)
+        with late_mount if may_be_late else contextlib.nullcontext(), switch_user(OTHER):
+            os.fchmod(descriptor, 0o600)
+    finally:
+        os.close(descriptor)
+    assert get_mode("file") == 0o600
+
+
+def test_new_owner_changes_the_mode_on_a_mount_that_was_paused(mounted_cluster, directories):
     create_file("file", 0o644)
     with open("file", "rb") as file:
-        os.chown(directories[1] / "file", OTHER, OTHER)
+        with pause_processes(mounted_cluster.get_mount_pid(0)):
+            os.chown(directories[1] / "file", OTHER, OTHER)
         with expect_failure("new-owner-refused-on-descriptor", errno.EPERM, is_intermittent=True), switch_user(OTHER):
             os.fchmod(file.fileno(), 0o600)
     assert get_mode("file") == 0o600
