@@ -321,7 +321,10 @@ class ShardService::Implementation {
 
   Task<Status> call_handler_later(Request& request, AccessSubjects reserved_subjects,
                                   std::optional<LinkCountOrder::Ticket> ticket) {
-    if (!reserved_subjects.empty()) HLFS_CO_TRY(co_await wait_for_reservations(shard_, std::move(reserved_subjects)));
+    if (!reserved_subjects.empty()) {
+      const proto::Prepare* prepare = request.message.has_prepare() ? &request.message.prepare() : nullptr;
+      HLFS_CO_TRY(co_await wait_for_reservations(shard_, std::move(reserved_subjects), prepare));
+    }
     if (ticket)
       HLFS_CO_TRY(co_await wait_for_name_changes(shard_, request, get_accessed_file_id(request.message), *ticket));
     co_return co_await call_handler(request);

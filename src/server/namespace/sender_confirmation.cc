@@ -35,7 +35,9 @@ Task<Status> confirm_sender(NamespaceShard& shard, Request& request, FileId orde
     for (const SubjectKind kind : {SubjectKind::kFile, SubjectKind::kParent})
       locks.push_back(make_reservation_lock(make_subject(kind, replaced_id)));
   }
-  LockGuard reservation = shard.locks.restore(std::move(locks), {kOldestPriority});
+  // The sequence keeps a waiter with the same priority from counting as the owner.
+  LockGuard reservation =
+      shard.locks.restore(std::move(locks), {.priority = request.message.priority(), .sequence = 1});
   reservation.block_reads();
   proto::SenderProbe probe;
   *probe.mutable_request_id() = request.message.request_id();
@@ -91,10 +93,13 @@ bool begin_anonymous_access(Shard& shard, AccessSubject subject) {
   return shard.locks.is_readable(make_reservation_lock(subject));
 }
 
-Task<Status> wait_for_reservations(Shard& shard, AccessSubjects subjects) {
+Task<Status> wait_for_reservations(Shard& shard, AccessSubjects subjects, const proto::Prepare* prepare) {
   count_event<"sender.reservation_awaited">();
   for (const AccessSubject& subject : subjects) {
-    if (!co_await shard.locks.wait_for_current_writers(make_reservation_lock(subject)))
+    const Lock lock = make_reservation_lock(subject);
+    Task<Status> wait = prepare != nullptr ? shard.locks.wait_until_writable(lock, prepare->intent().priority())
+                                           : shard.locks.wait_for_current_writers(lock);
+    if (!co_await wait)
       co_return make_error(ErrorCode::kConflict, "an earlier change awaits the confirmation of its client");
   }
   co_return Status{};

@@ -26,7 +26,8 @@ Task<Status> wait_for_name_changes(NamespaceShard& shard, const Request& request
 bool begin_access(Shard& shard, const Request& request, const AccessSubjects& subjects);
 // The same for a prepared action, which does not name its client. Returns false if `subject` is reserved.
 bool begin_anonymous_access(Shard& shard, AccessSubject subject);
-// Waits for the reservations that exist now.
-Task<Status> wait_for_reservations(Shard& shard, AccessSubjects subjects);
+// Waits for the reservations that exist now. With `prepare`, whose transaction may hold a reservation elsewhere, it
+// uses wait-die as for a lock.
+Task<Status> wait_for_reservations(Shard& shard, AccessSubjects subjects, const proto::Prepare* prepare = nullptr);
 
 }  // namespace hlfs
