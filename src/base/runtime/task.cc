@@ -16,6 +16,16 @@ void run_ready_coroutines() {
   }
 }
 
+std::exception_ptr capture_interruption() noexcept {
+  try {
+    throw;
+  } catch (const Interruption&) {
+    return std::current_exception();
+  } catch (...) {
+    std::terminate();
+  }
+}
+
 // The outermost coroutine of a spawned task. It starts at once and frees itself when it ends.
 struct TaskScope::Root {
   struct promise_type : Waiter {
@@ -32,7 +42,13 @@ struct TaskScope::Root {
 };
 
 TaskScope::Root TaskScope::run_root(Task<> task) {
-  co_await task;
+  bool is_interrupted = false;
+  try {
+    co_await task;
+  } catch (const Interruption&) {
+    is_interrupted = true;
+  }
+  if (is_interrupted) co_await std::suspend_always();
   if (&tasks_.front() == &tasks_.back()) became_empty_.notify_all();
 }
 

@@ -8,6 +8,7 @@
 #include <concepts>
 #include <coroutine>
 #include <exception>
+#include <memory>
 #include <optional>
 #include <type_traits>
 #include <utility>
@@ -24,6 +25,16 @@ using WaiterList = boost::intrusive::list<Waiter, boost::intrusive::constant_tim
 WaiterList& get_ready_queue();
 // Resumes coroutines until the ready queue is empty. An event loop calls it after every event.
 void run_ready_coroutines();
+
+// The only exception that passes from a task to its awaiter; any other ends the process. It is for synchronous code
+// that can neither continue nor return an error. Uncaught, it leaves the spawned task suspended until its TaskScope
+// cancels it, so the thrower must have that scope destroyed.
+struct Interruption {
+  std::shared_ptr<const void> token;  // Each such task holds a reference.
+};
+
+// Returns the current exception. Ends the process unless that is an Interruption.
+std::exception_ptr capture_interruption() noexcept;
 
 template <class T>
 struct TaskResult {
@@ -49,10 +60,11 @@ class [[nodiscard]] Task {
       }
     };
     std::coroutine_handle<> continuation;
+    std::exception_ptr interruption;
     Task get_return_object() { return Task(std::coroutine_handle<promise_type>::from_promise(*this)); }
     std::suspend_always initial_suspend() noexcept { return {}; }
     FinalAwaiter final_suspend() noexcept { return {}; }
-    void unhandled_exception() { std::terminate(); }
+    void unhandled_exception() { interruption = capture_interruption(); }
   };
 
   Task(Task&& other) noexcept : coroutine_(std::exchange(other.coroutine_, {})) {}
@@ -70,6 +82,7 @@ class [[nodiscard]] Task {
     return coroutine_;
   }
   T await_resume() {
+    if (coroutine_.promise().interruption) std::rethrow_exception(coroutine_.promise().interruption);
     if constexpr (!std::is_void_v<T>) return std::move(*coroutine_.promise().value);
   }
 
@@ -100,6 +113,8 @@ class Notifier {
   void notify_one() {
     if (has_waiters()) get_ready_queue().splice(get_ready_queue().end(), waiters_, waiters_.begin());
   }
+  // The waiters resume before the coroutines that are ready already.
+  void notify_all_first() { get_ready_queue().splice(get_ready_queue().begin(), waiters_); }
   bool has_waiters() const { return !waiters_.empty(); }
 
  private:
