@@ -1,6 +1,6 @@
 # A server with a blob disk at its default data directory cannot restart
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -9,6 +9,6 @@ because that directory "contains a server's data". So does the first start after
 
 **Cause.** `select_data_directory` takes any `identity` in the default directory for that of a data directory. A blob directory has that file too.
 
-**Proposed fix.** Skip the check if the default directory is one of the blob directories.
+**Fix.** The check skips a default directory that is one of the blob directories, from the file or the command line. A blob directory that contains a log is still refused.
 
 **Test.** `test_data_directory_paths.py::test_server_restarts_with_the_default_data_directory_as_a_blob_directory`.

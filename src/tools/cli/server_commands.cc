@@ -47,8 +47,10 @@ Result<std::string> select_data_directory(const Config& config, const RunOptions
     return make_error(ErrorCode::kInvalidArgument, "pass --data-directory, or set data_directory in server.conf");
   }
   std::error_code ignored;
+  const auto is_default_directory = [&](const std::string& path) { return equivalent(default_directory, path, ignored); };
+  // A blob directory has an identity too. One that still has a log is refused when it is opened.
   if (!default_directory.empty() && exists(default_directory / kIdentityPath, ignored) &&
-      !equivalent(default_directory, config.data_directory, ignored)) {
+      !is_default_directory(config.data_directory) && std::ranges::none_of(config.blob_directories, is_default_directory)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "data_directory is {}, but {} contains a server's data; move that data or remove the setting",
                       config.data_directory, default_directory.native());
@@ -63,12 +65,12 @@ Result<Config> read_server_config(const std::string& path, const RunOptions& opt
     return make_error(ErrorCode::kAccessDenied, "a server needs the key in server.conf, not the {} key",
                       get_role_name(config.credentials.role));
   }
-  HLFS_TRY_ASSIGN(config.data_directory, select_data_directory(config, options));
   HLFS_TRY(check_directory_setting("--witness-directory", options.witness_directory));
   for (const std::string& directory : options.blob_directories) {
     HLFS_TRY(check_directory_setting("--blob-directory", directory));
   }
   if (!options.blob_directories.empty()) config.blob_directories = options.blob_directories;
+  HLFS_TRY_ASSIGN(config.data_directory, select_data_directory(config, options));
   if (!options.listen_address.empty()) {
     HLFS_TRY_ASSIGN(config.listen_address, parse_address(options.listen_address));
   }
