@@ -4,7 +4,6 @@ import subprocess
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, wait_until
 from separate_servers import SeparateServers
 
@@ -30,9 +29,8 @@ def test_server_restarts_with_the_default_data_directory_as_a_blob_directory(tmp
         process.terminate()
         process.wait()
         process = start_server()
-        with expect_failure("default-directory-as-blob-disk-blocks-restart"):
-            wait_until(lambda: process.poll() is not None or cluster.run("status", check=False).returncode == 0)
-            assert process.returncode is None
+        wait_until(lambda: process.poll() is not None or cluster.run("status", check=False).returncode == 0)
+        assert process.returncode is None
 
 
 def test_status_reports_a_blocked_replica_below_a_path_that_is_not_utf8(tmp_path):
@@ -42,5 +40,4 @@ def test_status_reports_a_blocked_replica_below_a_path_that_is_not_utf8(tmp_path
         cluster.kill_server(0)
         current_path.unlink()
         cluster.start_server(0)
-        with expect_failure("non-utf8-path-breaks-status"):
-            wait_until(lambda: "REPLICA_BLOCKED" in cluster.get_problem_codes(), 8, "REPLICA_BLOCKED in the status")
+        wait_until(lambda: "REPLICA_BLOCKED" in cluster.get_problem_codes(), 8, "REPLICA_BLOCKED in the status")
