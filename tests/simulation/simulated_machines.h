@@ -24,6 +24,11 @@ class SimulatedWitness final : public Witness, public MapIdentity {
     MapIdentity::operator=(map);
     return {};
   }
+  Result<std::optional<LogProgress>> read_upgrade(ServerId /*server*/) override { return upgrade; }
+  Status write_upgrade(ServerId /*server*/, const LogProgress& progress) override {
+    upgrade = progress;
+    return {};
+  }
   Result<MapIdentity> read_last_map(const Address& /*listen_address*/) override { return last_update.last_map; }
   Result<std::optional<LogProgress>> read_progress(uint64_t creation_id, ServerId server) override {
     if (creation_id == 0 || creation_id != last_update.creation_id || server != last_update.server) return std::nullopt;
@@ -38,6 +43,7 @@ class SimulatedWitness final : public Witness, public MapIdentity {
   void erase_progress() { last_update.progress.log_sequence = last_update.last_map.version = 0; }
 
   WitnessUpdate last_update;
+  std::optional<LogProgress> upgrade;
   uint64_t maximum_writable_version = UINT64_MAX;
 };
 

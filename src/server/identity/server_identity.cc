@@ -10,6 +10,7 @@ namespace hlfs {
 namespace {
 
 constexpr uint32_t kOldestFormatVersion = 1;
+constexpr uint32_t kFirstWitnessedFormatVersion = 3;  // Earlier releases do not record their progress.
 constexpr const char* kMapPath = "cluster_map";
 constexpr uint64_t kSequencesPerMillisecond = 1 << 20;  // More records than a log appends.
 constexpr auto kInvalid = ErrorCode::kInvalidArgument;
@@ -101,6 +102,7 @@ Task<Status> ServerIdentity::load_files() {
   }
   HLFS_CO_TRY_ASSIGN(minimum_map_, witness_.read_version(*get_server_id()));
   if (record_.format_version() == kDiskFormatVersion) co_return Status();
+  is_upgraded_from_unwitnessed_format_ = record_.format_version() < kFirstWitnessedFormatVersion;
   // Each version only adds rows and fields. An older program would misread them, so the version is raised first.
   spdlog::info("upgrading the data directory from format version {} to {}", record_.format_version(),
                kDiskFormatVersion);
@@ -188,6 +190,12 @@ Status ServerIdentity::witness_stored_map() {
 
 Status ServerIdentity::check_witness_writable() { return witness_.write_version(*get_server_id(), minimum_map_); }
 
+// A copy from before an upgrade has at most the log of that upgrade. Only the former release can have extended it.
+bool ServerIdentity::has_run_since_rollback(uint64_t log_sequence) {
+  const auto upgrade = ignore_read_error(witness_.read_upgrade(*get_server_id()));
+  return upgrade && upgrade->history_id == get_history_id() && log_sequence > upgrade->log_sequence;
+}
+
 void ServerIdentity::compare_with_witness(uint64_t log_sequence) {
   needs_sequence_offset_ = log_sequence == 0;
   is_log_unused_ = log_sequence == 0 || (record_.log_sequence_offset() != 0 && !record_.has_witness());
@@ -213,6 +221,13 @@ void ServerIdentity::compare_with_witness(uint64_t log_sequence) {
   } else if (stored.history_id == 0 ? stored.version > 1 && last_map_.history_id != 0
                                     : stored.history_id == last_map_.history_id && stored.version < last_map_.version) {
     evidence = "records a later cluster map";  // Copies of disk formats 1 and 2 may have no other evidence.
+  }
+  if (is_upgraded_from_unwitnessed_format_ && (evidence == nullptr || has_run_since_rollback(log_sequence))) {
+    // The witness may describe an abandoned upgrade, whose directories must look older than this one.
+    needs_sequence_offset_ = has_run_since_rollback(log_sequence);
+    if (const Status status = witness_.write_upgrade(*get_server_id(), {get_history_id(), log_sequence}); !status)
+      spdlog::warn("cannot record the upgrade in the witness directory: {}", describe_error(status.error()));
+    return;
   }
   if (evidence == nullptr) return;
   is_restored_ = true;

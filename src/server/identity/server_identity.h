@@ -92,6 +92,7 @@ class ServerIdentity {
  private:
   Status check_record() const;
   Status check_stored_map();
+  bool has_run_since_rollback(uint64_t log_sequence);
   Task<Status> update_record(std::function<void(proto::ServerIdentity&)> change);
 
   Disk& disk_;
@@ -108,6 +109,7 @@ class ServerIdentity {
   uint64_t witnessed_history_id_ = 0;
   ReplacedLog replaced_log_;
 
+  bool is_upgraded_from_unwitnessed_format_ = false;  // By this start.
   bool is_restored_ = false;
   bool is_log_unused_ = false;  // No replica of a new log has had a leader, so the earlier log is still current.
   bool needs_sequence_offset_ = false;

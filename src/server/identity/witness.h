@@ -51,6 +51,11 @@ class Witness {
   virtual Result<MapIdentity> read_version(ServerId server) = 0;
   virtual Status write_version(ServerId server, const MapIdentity& map) = 0;
 
+  // The state of the log when the directory was last raised from a format whose release keeps no records here. Both
+  // calls may block.
+  virtual Result<std::optional<LogProgress>> read_upgrade(ServerId server) = 0;
+  virtual Status write_upgrade(ServerId server, const LogProgress& progress) = 0;
+
   // The address finds this record while the data directory is empty. Returns version 0 if none was written.
   virtual Result<MapIdentity> read_last_map(const Address& listen_address) = 0;
   virtual Result<std::optional<LogProgress>> read_progress(uint64_t creation_id, ServerId server) = 0;

@@ -39,9 +39,19 @@ Status write_map_identity(const std::filesystem::path& path, std::string_view co
                         map.version, map.history_id, map.creation_version));
 }
 
+Result<std::optional<LogProgress>> read_progress_file(const std::filesystem::path& path) {
+  HLFS_TRY_ASSIGN(const std::vector<uint64_t> numbers, read_numbers(path, 2));
+  if (numbers.empty()) return std::nullopt;
+  return LogProgress{numbers[0], numbers[1]};
+}
+
+std::string format_progress(const LogProgress& progress) {
+  return fmt::format("# The history id and the log sequence of an hlfs server.\n{:020}\n{:020}\n", progress.history_id,
+                     progress.log_sequence);
+}
+
 Status write_progress(const std::filesystem::path& path, const LogProgress& progress) {
-  const std::string text = fmt::format("# The history id and the log sequence of an hlfs server.\n{:020}\n{:020}\n",
-                                       progress.history_id, progress.log_sequence);
+  const std::string text = format_progress(progress);
   const std::vector<uint64_t> previous = read_numbers(path, 2).value_or(std::vector<uint64_t>());
   // A sync could delay the log's. The text has a constant size within one sector, so a crash leaves an earlier one.
   if (!previous.empty() && progress.history_id == previous[0] && progress.log_sequence >= previous[1] &&
@@ -97,14 +107,20 @@ Status WitnessDirectory::write_version(ServerId server, const MapIdentity& map) 
       fmt::format("A data directory of hlfs server {} with a lower map version is outdated.", server), map);
 }
 
+Result<std::optional<LogProgress>> WitnessDirectory::read_upgrade(ServerId server) {
+  return read_progress_file(get_version_path(server).replace_extension(".upgrade"));
+}
+
+Status WitnessDirectory::write_upgrade(ServerId server, const LogProgress& progress) {
+  return write_private_file(get_version_path(server).replace_extension(".upgrade"), format_progress(progress));
+}
+
 Result<MapIdentity> WitnessDirectory::read_last_map(const Address& listen_address) {
   return read_map_identity(get_last_map_path(listen_address));
 }
 
 Result<std::optional<LogProgress>> WitnessDirectory::read_progress(uint64_t creation_id, ServerId server) {
-  HLFS_TRY_ASSIGN(const std::vector<uint64_t> numbers, read_numbers(get_progress_path(creation_id, server), 2));
-  if (numbers.empty()) return std::nullopt;
-  return LogProgress{numbers[0], numbers[1]};
+  return read_progress_file(get_progress_path(creation_id, server));
 }
 
 Result<ReplacedLog> WitnessDirectory::read_replaced_log(uint64_t creation_id, ServerId server) {

@@ -16,6 +16,8 @@ class WitnessDirectory final : public Witness {
 
   Result<MapIdentity> read_version(ServerId server) override;
   Status write_version(ServerId server, const MapIdentity& map) override;
+  Result<std::optional<LogProgress>> read_upgrade(ServerId server) override;
+  Status write_upgrade(ServerId server, const LogProgress& progress) override;
   Result<MapIdentity> read_last_map(const Address& listen_address) override;
   Result<std::optional<LogProgress>> read_progress(uint64_t creation_id, ServerId server) override;
   Result<ReplacedLog> read_replaced_log(uint64_t creation_id, ServerId server) override;

@@ -110,6 +110,44 @@ class RestoreTest : public testing::Test {
   std::string report_;
 };
 
+TEST_F(RestoreTest, SecondUpgradeServesOnlyIfTheFormerReleaseHasRunOnTheCopies) {
+  const auto stop_with_format = [this](uint32_t format_version) {
+    for (size_t index = 0; index < 3; ++index) {
+      get_server(index).crash();
+      const std::unique_ptr<Disk> disk = get_server(index).get_drive().open_disk(cluster_->get_simulator());
+      proto::ServerIdentity identity;
+      ASSERT_TRUE(identity.ParseFromString(cluster_->run_task(disk->read_state_file(kIdentityPath)).value()));
+      identity.set_format_version(format_version);
+      ASSERT_OK(cluster_->run_task(disk->write_state_file(kIdentityPath, identity.SerializeAsString())));
+    }
+  };
+  const auto count_restored_servers = [this](const Images& images) {
+    restore_images(images);
+    run_for(5s);
+    return std::ranges::count_if(std::array{0, 1, 2}, [this](size_t index) {
+      return get_server(index).find_server()->get_status(false).is_restored();
+    });
+  };
+  create_cluster(3);
+  stop_with_format(2);
+  const Images copies = save_images();
+  // Release 0.2.0 continues these copies after the rollback. It leaves no trace in the witness.
+  stop_with_format(kDiskFormatVersion);
+  ASSERT_EQ(count_restored_servers(save_images()), 0);
+  stop_with_format(2);
+  const Images continued_copies = save_images();
+  for (size_t index = 0; index < 3; ++index) get_server(index).get_witness().erase_progress();
+
+  ASSERT_EQ(count_restored_servers(copies), 0);
+  create_abandoned_files();
+  const Images upgraded_copies = save_images();
+  EXPECT_EQ(count_restored_servers(copies), 3);
+  EXPECT_EQ(count_restored_servers(continued_copies), 0);
+  ASSERT_OK(cluster_->check_final_state());
+  EXPECT_EQ(count_restored_servers(upgraded_copies), 3);
+  EXPECT_EQ(count_restored_servers(continued_copies), 3);
+}
+
 TEST_F(RestoreTest, CopiesElectNoLeaderBeforeTheCommand) {
   const ExpectedEvents events{"server.restored_directory_detected", "server.restore_plan_applied"};
   for (const size_t server_count : {1, 2, 3, 5}) {
