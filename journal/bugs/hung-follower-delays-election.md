@@ -1,6 +1,6 @@
 # A follower with a hung data disk delays a failover
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -10,6 +10,10 @@ paused instead.
 **Cause.** From the code and the counters: `start_pre_vote` ignores the stalled disk. The follower gets the votes, but `count_votes` waits for `durable_term_`.
 Each granted vote resets that voter's election deadline, and the follower repeats its campaign sooner until its backoff exceeds about 1 s.
 
-**Proposed fix.** Start no pre-vote while a log write has been pending for a lease duration, or while the term of the previous campaign is not durable.
+**Fix.** A replica starts no pre-vote while its term is not durable, or while a log write has been pending for a lease duration. An idle replica has no such
+write, so one that declines the leadership, as all do after 4.5 s of a hung disk, begins its first campaign 450 ms later, after the others.
 
-**Test.** `test_hung_disks.py::test_failover_beside_a_hung_follower_is_quick`.
+**Cost.** A failover takes 450 ms longer if only replicas that decline the leadership can win. A disk that hangs less than 4.5 s before the leader fails can still cost an idle
+group one election.
+
+**Test.** `RaftElectionTest.FollowerWithHungDiskDelaysNoFailover` and `CandidateWhoseTermIsNotDurableCampaignsOnce`; `test_hung_disks.py::test_failover_beside_a_hung_follower_is_quick`.

@@ -1,6 +1,6 @@
 # One follower's hung disk stalls the uploads of its shards
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -10,6 +10,13 @@ shortens that to 5 s, and a hung blob disk costs 10 s. With three voters they ta
 **Cause.** `BlobUploader::is_copy_expected` uses `progress_times`, which has one time for each peer. Each new upload refreshes it, so older uploads get no
 substitute. `accepts_uploads` ignores `declines_leadership`.
 
-**Proposed fix.** Start a substitute 1 s after the last byte of that transfer was sent, and skip a follower that reports a stalled disk.
+**Fix.** The follower measures it. While any client's upload has waited 1 s for a disk of its server, each of its `AppendReply`s has `has_stalled_upload`, and the
+leader starts substitutes at once. It starts none on a server that has a stalled upload itself, unless fewer than three transfers are left.
 
-**Test.** `test_hung_disks.py::test_upload_beside_a_hung_follower_finishes_while_further_uploads_arrive`.
+**Rejected, without a build.** A deadline for each transfer at the leader: it cannot tell a slow link from a hung disk, further copies make a slow link slower,
+and every upload would still wait 1 s. `declines_leadership` follows only after 4.5 s, and not for a blob disk or a slow disk.
+
+**Cost.** While a disk's queue exceeds 1 s, the blobs of that server's shards get a fourth copy for a time.
+
+**Test.** `MetadataMemberTest.HolderWithHungDiskHasSubstituteWhileFurtherUploadsArrive`;
+`test_hung_disks.py::test_upload_beside_a_hung_follower_finishes_while_further_uploads_arrive`.

@@ -67,7 +67,12 @@ bool RaftNode::accepts_uploads(ServerId follower, Instant now) const {
   if (!is_replicating_to(follower, now) || has_exited(follower)) return false;
   const FollowerProgress& progress = get_progress(follower);
   return progress.unresponsive_duration < options_.get_idle_heartbeat_interval() && !progress.is_slow &&
-         !progress.is_stopping && !progress.is_full;
+         !progress.is_stopping && !progress.is_full && !progress.has_stalled_upload;
+}
+
+bool RaftNode::has_stalled_upload(ServerId follower) const {
+  const FollowerProgress* progress = find_progress(follower);
+  return progress != nullptr && progress->has_stalled_upload;
 }
 
 bool RaftNode::has_all_blobs(ServerId member, Instant now) const {

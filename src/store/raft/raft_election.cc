@@ -15,7 +15,10 @@ void RaftNode::reset_election_deadline(Instant now) {
 }
 
 void RaftNode::tick_election(Instant now) {
-  if (now >= election_deadline_ && now >= issued_lease_expiry_) {
+  // The others campaign first. A candidate with a hung disk would get their votes, and never use them.
+  const bool should_yield = declines_leadership_ && election_round_count_ == 0;
+  const Duration delay = should_yield ? options_.election_jitter + options_.heartbeat_interval : 0s;
+  if (now - delay >= election_deadline_ && now >= issued_lease_expiry_) {
     if (has_leader()) count_event<"raft.leader_timed_out">();
     start_pre_vote(now);
   } else if (const auto* candidate = std::get_if<CandidateRole>(&role_); candidate && election_round_count_ <= 2) {
@@ -35,6 +38,9 @@ void RaftNode::start_pre_vote(Instant now) {
   const QuorumStatus status = get_vote_status(log_.get_last());
   if (!contains_id(list_electors(), self_) || status == QuorumStatus::kUncounted) return;
   if (recovery_.is_superseded(get_configuration())) return;
+  // The next term would become durable only after these writes, and each vote postpones the voter's own campaign.
+  if (!pending_writes_.empty() && (durable_term_ != term_ || now - disk_progress_time_ >= options_.lease_duration))
+    return;
   request_votes(role_.emplace<CandidateRole>(CandidateRole{.is_pre_vote = true, .votes = {{self_, status}}}));
   count_votes(now);
 }

@@ -87,6 +87,7 @@ proto::AppendReply& RaftNode::add_append_reply() {
   reply.set_is_stopping(is_stopping_);
   reply.set_is_slow(is_slow_);
   reply.set_avoids_leadership(avoids_leadership_);
+  reply.set_has_stalled_upload(has_stalled_upload_);
   reply.set_may_lack_blobs(may_lack_blobs_);
   return reply;
 }

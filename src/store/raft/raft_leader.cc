@@ -201,6 +201,7 @@ void RaftNode::handle_append_reply(ServerId sender, const proto::AppendReply& re
   progress.is_stopping = reply.is_stopping();
   progress.is_slow = reply.is_slow();
   progress.avoids_leadership = reply.is_slow() || reply.avoids_leadership();
+  progress.has_stalled_upload = reply.has_stalled_upload();
   progress.may_lack_blobs = reply.may_lack_blobs();
   progress.unresponsive_duration = 0s;
   if (reply.has_rejection_hint()) {

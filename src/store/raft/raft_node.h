@@ -12,6 +12,7 @@
 #include <random>
 #include <set>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "common/copy_count.h"
@@ -83,6 +84,10 @@ class RaftNode {
   void set_slow(bool is_slow) { is_slow_ = is_slow; }
   // Has the effect of set_slow() on the leadership, and none on uploads or reads.
   void set_avoids_leadership(bool avoids_leadership) { avoids_leadership_ = avoids_leadership; }
+  // While this is set, the leader stores its uploads on a substitute too.
+  void set_has_stalled_upload(bool is_stalled) {
+    acknowledgment_.is_due |= std::exchange(has_stalled_upload_, is_stalled) != is_stalled;
+  }
   // Other members keep their copies for a replica that may lack blobs. See raft_blob_holders.cc.
   void set_may_lack_blobs(bool may_lack_blobs) { may_lack_blobs_ = may_lack_blobs; }
   // Whether the group can lose this replica without an election timeout, or has no other voter.
@@ -169,6 +174,7 @@ class RaftNode {
   bool is_healthy(ServerId follower, Instant now) const;
   // On a leader: whether `follower` answers its heartbeats in time, and is neither slow, stopping nor full.
   bool accepts_uploads(ServerId follower, Instant now) const;
+  bool has_stalled_upload(ServerId follower) const;
   bool is_metadata_member(ServerId server) const { return contains_id(get_configuration().metadata_members(), server); }
   // Whether this replica is a metadata member of `configuration`, or is about to join it as one.
   bool is_metadata_member_in(const proto::Configuration& configuration) const;
@@ -322,6 +328,7 @@ class RaftNode {
   bool declines_leadership_ = false;
   bool is_slow_ = false;
   bool avoids_leadership_ = false;
+  bool has_stalled_upload_ = false;
   bool may_lack_blobs_ = false;
   Instant last_tick_time_;
   Instant last_input_time_;

@@ -58,6 +58,7 @@ struct FollowerProgress {
   bool is_stopping = false;
   bool is_slow = false;
   bool avoids_leadership = false;  // Also if is_slow.
+  bool has_stalled_upload = false;
   bool may_lack_blobs = false;
   Duration unresponsive_duration{};  // Counted in ticks, so that a stall of the leader adds nothing.
 };

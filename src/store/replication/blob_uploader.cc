@@ -253,8 +253,14 @@ int64_t BlobUploader::start_substitute_transfers(const proto::BlobReference& blo
   std::ranges::sort(peers, {}, [&](ServerId peer) {
     return std::tuple(!node_.accepts_uploads(peer, now), node_.is_metadata_member(peer), peer);
   });
+  const auto may_be_stored = [&](ServerId voter) { return progress->may_be_stored(voter); };
   for (const ServerId peer : peers) {
     if (progress->outcomes.contains(peer) || !node_.is_voter(peer) || !node_.is_replicating_to(peer, now)) continue;
+    // While all disks are overloaded, further copies would only add to the load.
+    if (node_.has_stalled_upload(peer) &&
+        count_voters(node_.get_log().get_latest_configuration(), may_be_stored) >= kBlobCopyCount) {
+      continue;
+    }
     count_event<"replication.substitute_transfer_started">();
     background_tasks_.spawn(record_outcome(
         progress, peer, send_blob(context_, shard_, peer, blob, progress->content, is_move, transfers_)));

@@ -196,6 +196,7 @@ void Replica::tick(const DiskCondition& disk) {
   node_.set_declines_leadership(node_.is_stopping() || context_.disks.count_receiving_disks() == 0 || is_blocked ||
                                 has_upload_failure || has_damaged_rows() || is_disk_stalled_ || is_store_stalled_ ||
                                 lacks_reserve);
+  node_.set_has_stalled_upload(disk.has_stalled_upload);
   node_.set_may_lack_blobs(sweeper_.may_lack_blobs());
   node_.tick(now);
   handle_node_change();

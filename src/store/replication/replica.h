@@ -25,6 +25,7 @@ struct DiskCondition {
   bool is_full = false;
   bool is_reserve_low = false;
   Duration stall_duration{};
+  bool has_stalled_upload = false;                // In any replica.
   uint64_t maximum_unflushed_bytes = UINT64_MAX;  // Of each replica.
 };
 
@@ -68,6 +69,7 @@ class Replica {
   BlobStore& get_blob_store() { return blobs_.get_store(); }
   bool can_stop_safely() const { return node_.can_stop_safely(); }
   bool is_exclusion_pending() const { return node_.is_exclusion_pending(); }
+  bool has_stalled_upload() const { return blobs_.has_stalled_upload(); }
   bool has_unconfirmed_writes() const { return !unconfirmed_writes_.empty(); }
   // The size of the entries in the log whose rows are not flushed yet.
   uint64_t count_pending_row_bytes() const;

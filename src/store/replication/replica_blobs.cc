@@ -27,11 +27,19 @@ ReplicaBlobs::ReplicaBlobs(const ReplicaContext& context, ShardId shard, const R
 
 Task<Status> ReplicaBlobs::store_upload(proto::BlobReference blob, Buffer content, bool is_move) {
   if (is_move) move_upload_time_ = context_.runtime.get_time();
+  // The writes of a move yield to all others, so their duration tells nothing about the disk.
+  const auto start_time = upload_start_times_.insert(is_move ? Instant::max() : context_.runtime.get_time());
+  const ScopeGuard on_finish([this, start_time] { upload_start_times_.erase(start_time); });
   const uint64_t generation = context_.disks.get_generation();
   const Status status = co_await store_.put_upload(blob, std::move(content), is_move);
   track_file(blob.id(), status ? std::optional(generation) : std::nullopt);
   if (!status && !node_.is_leader()) record_upload_failure();
   co_return status;
+}
+
+bool ReplicaBlobs::has_stalled_upload() const {
+  return !upload_start_times_.empty() &&
+         *upload_start_times_.begin() <= context_.runtime.get_time() - context_.options.upload_straggler_timeout;
 }
 
 bool ReplicaBlobs::has_durable_upload(const proto::BlobId& id) const {

@@ -11,6 +11,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -58,6 +59,8 @@ class ReplicaBlobs {
 
   // Stores an upload durably, and tracks it until it is added or abandoned.
   Task<Status> store_upload(proto::BlobReference blob, Buffer content, bool is_move);
+  // Whether a client's upload has waited for the disk for `upload_straggler_timeout`.
+  bool has_stalled_upload() const;
   // Makes the replica decline the leadership for a time. store_upload() calls it on a follower.
   void record_upload_failure() { upload_failure_time_ = context_.runtime.get_time(); }
   Instant get_upload_failure_time() const { return upload_failure_time_; }
@@ -162,6 +165,7 @@ class ReplicaBlobs {
   int64_t fetch_count_ = 0;
   Instant upload_failure_time_ = Instant::min();
   Instant move_upload_time_ = Instant::min();
+  std::multiset<Instant> upload_start_times_;  // Of the running calls of store_upload().
   BlobRemover remover_{context_, store_};
 };
 

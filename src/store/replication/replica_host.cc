@@ -576,6 +576,8 @@ DiskCondition LocalReplicaHost::check_disks() {
   const DiskSpace space = context_.disks.get_primary().get_space();
   DiskCondition disk{context_.disks.is_full(kDiskBlockBytes), is_reserve_low(space, pending_bytes),
                      watchdog_.measure_stall(context_.options.raft.tick_interval)};
+  disk.has_stalled_upload = std::ranges::any_of(
+      slots_, [](const auto& item) { return item.second.replica && item.second.replica->has_stalled_upload(); });
   // Writers can outpace the flushes. Only a small disk has a reserve that their rows could exhaust.
   disk.is_full |= space.free_bytes < space.get_reserved_bytes() / 2 + row_bytes;
   // The rows that are still in memory when the disk becomes full take at most an eighth of the reserve.

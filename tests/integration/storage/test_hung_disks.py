@@ -60,8 +60,7 @@ def create_cluster_with_nested_disk(cluster, shards_per_server):
 def test_upload_beside_a_hung_follower_finishes_while_further_uploads_arrive(tmp_path):
     with SeparateServers(tmp_path, 5) as cluster:
         outer_directory = create_cluster_with_nested_disk(cluster, 1)
-        with hlfs.Client(cluster.client_config) as client, concurrent.futures.ThreadPoolExecutor(12) as executor, \
-                expect_failure("hung-follower-stalls-uploads", is_intermittent=True):
+        with hlfs.Client(cluster.client_config) as client, concurrent.futures.ThreadPoolExecutor(12) as executor:
             paths = create_files_on_one_shard(cluster, HUNG_SERVER)
             with freeze_file_system(outer_directory):
                 uploads = []
@@ -75,15 +74,14 @@ def test_upload_beside_a_hung_follower_finishes_while_further_uploads_arrive(tmp
 def test_failover_beside_a_hung_follower_is_quick(tmp_path):
     with SeparateServers(tmp_path, 5) as cluster:
         outer_directory = create_cluster_with_nested_disk(cluster, 8)
-        with expect_failure("hung-follower-delays-election", is_intermittent=True):
-            write_runs(cluster, 0)
-            with freeze_file_system(outer_directory):
-                wait_until(lambda: "REPLICA_BLOCKED" in cluster.get_problem_codes())
-                wait_until_runs_accept_changes(cluster, 30)
-                cluster.kill_server(4)
-                start_time = time.monotonic()
-                wait_until_runs_accept_changes(cluster, 30)
-                assert time.monotonic() - start_time < 3.5  # The promise is 2 s.
+        write_runs(cluster, 0)
+        with freeze_file_system(outer_directory):
+            wait_until(lambda: "REPLICA_BLOCKED" in cluster.get_problem_codes())
+            wait_until_runs_accept_changes(cluster, 30)
+            cluster.kill_server(4)
+            start_time = time.monotonic()
+            wait_until_runs_accept_changes(cluster, 30)
+            assert time.monotonic() - start_time < 3.5  # The promise is 2 s.
 
 
 def test_replacement_of_a_hung_blob_disk_is_used(tmp_path):

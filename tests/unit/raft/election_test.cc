@@ -20,6 +20,37 @@ TEST(RaftElectionTest, IsolatedFollowerDoesNotDisturbLeader) {
   EXPECT_EQ(group.get_node(2).get_term(), term);
 }
 
+TEST(RaftElectionTest, FollowerWithHungDiskDelaysNoFailover) {
+  // It knows of the hang either from its own pending write, or from another replica of its server.
+  for (const bool has_pending_write : {true, false}) {
+    ScriptedGroup group(5);
+    // The second member of the placement would campaign first.
+    group.set_placement({0, 1, 2, 3, 4}, 0);
+    group.members[1].is_disk_stalled = true;
+    if (has_pending_write) {
+      group.propose(0, "command");
+    } else {
+      group.get_node(1).set_declines_leadership(true);
+    }
+    group.run_for(1s);
+    group.members[0].is_isolated = true;
+    const Instant start = group.now;
+    group.wait_for_leader();
+    EXPECT_LT(group.now - start, 1400ms) << "has_pending_write=" << has_pending_write;
+  }
+}
+
+TEST(RaftElectionTest, CandidateWhoseTermIsNotDurableCampaignsOnce) {
+  ScriptedGroup group(5);
+  group.set_placement({0, 1, 2, 3, 4}, 0);
+  group.members[1].is_disk_stalled = true;
+  group.run_for(1s);
+  const Term term = group.get_node(0).get_term();
+  group.members[0].is_isolated = true;
+  const uint32_t leader = group.wait_for_leader();
+  EXPECT_EQ(group.get_node(leader).get_term(), term + 2);
+}
+
 TEST(RaftElectionTest, LeaseEndsBeforeSuccessorIsElected) {
   ScriptedGroup group(3);
   group.members[0].is_isolated = true;

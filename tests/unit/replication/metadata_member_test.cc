@@ -79,6 +79,20 @@ TEST_F(MetadataMemberTest, TwoPausedHoldersDelayOneUploadByLessThanLease) {
   EXPECT_THAT(count_files(), ElementsAre(10, 0, 0, 10, 10, 0));
 }
 
+TEST_F(MetadataMemberTest, HolderWithHungDiskHasSubstituteWhileFurtherUploadsArrive) {
+  cluster_.get_server(1).drive.get_options().is_hung = true;
+  std::array<std::optional<Result<proto::BlobReference>>, 24> results;
+  TaskScope uploads;
+  for (size_t index = 0; index < results.size(); ++index) {
+    uploads.spawn(store_result(get_service().add_blob(20'000), results[index]));
+    simulator_.run_for(250ms);
+    // Once the hang is known, no upload waits for that holder.
+    for (size_t earlier = 0; index >= 5 && earlier <= index; ++earlier) ASSERT_TRUE(results[earlier]) << earlier;
+  }
+  for (const auto& result : results) EXPECT_OK(*result);
+  EXPECT_THAT(count_files(), ElementsAre(24, 0, 24, 24, 0, 0));
+}
+
 TEST_F(MetadataMemberTest, FullHolderHasSubstitute) {
   SimulatedDrive& drive = cluster_.get_server(1).drive;
   drive.get_options().capacity_bytes = drive.get_used_bytes();
