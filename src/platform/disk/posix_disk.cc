@@ -10,12 +10,18 @@
 #include <vector>
 
 #include "disk/async_writer.h"
+#include "disk/descriptor_table.h"
 #include "disk/posix_file_system.h"
 
 namespace hlfs {
 namespace {
 
 constexpr Duration kIdleThreadTimeout = 3s;
+
+// A null `table` is that of the process.
+void run_in_table(DescriptorTable* table, Callback function) {
+  table == nullptr ? function() : table->run_function(std::move(function));
+}
 
 // Starts a thread whenever work finds none idle, up to a limit. A thread that stays idle ends, which returns its
 // allocator cache of up to several MiB. The destructor drops the work that has not started.
@@ -33,7 +39,7 @@ class WorkerPool {
     threads_.clear();
   }
 
-  void submit_work(Callback work) {
+  void submit_work(DescriptorTable* table, Callback work) {
     bool needs_thread = false;
     {
       const std::lock_guard lock(mutex_);
@@ -43,7 +49,7 @@ class WorkerPool {
     }
     if (needs_thread) {
       std::erase_if(threads_, [](const auto& thread) { return thread.wait_for(0s) == std::future_status::ready; });
-      threads_.push_back(std::async(std::launch::async, [this] { run_worker(); }));
+      run_in_table(table, [this] { threads_.push_back(std::async(std::launch::async, [this] { run_worker(); })); });
     }
     work_available_.notify_one();
   }
@@ -82,16 +88,25 @@ class WorkerPool {
 class PosixDisk final : public Disk {
  public:
   PosixDisk(std::unique_ptr<FileSystem> files, std::shared_ptr<ChunkScheduler> scheduler, EventLoop& loop,
-            std::unique_ptr<AsyncWriter> log_writer)
-      : files_(std::move(files)), scheduler_(std::move(scheduler)), loop_(loop), log_writer_(std::move(log_writer)) {}
+            std::unique_ptr<AsyncWriter> log_writer, std::unique_ptr<DescriptorTable> table)
+      : files_(std::move(files)),
+        scheduler_(std::move(scheduler)),
+        loop_(loop),
+        log_writer_(std::move(log_writer)),
+        table_(std::move(table)) {}
   ~PosixDisk() override {
     // The waiting jobs own open databases, which must be closed before the directory is unlocked.
     log_writer_.reset();
     pools_.reset();
     drop_jobs();
+    run_in_table(table_.get(), [this] { files_->close_root(); });
   }
 
-  DiskSpace get_space() override { return files_->get_space(); }
+  DiskSpace get_space() override {
+    DiskSpace space;
+    run_in_table(table_.get(), [&] { space = files_->get_space(); });
+    return space;
+  }
   void count_metadata_mutation() override { scheduler_->count_metadata_mutation(); }
 
  private:
@@ -110,14 +125,14 @@ class PosixDisk final : public Disk {
   };
 
   void start_job(DiskQueue queue, Job job, Callback on_finished) override {
-    pools_->by_queue[static_cast<size_t>(queue)].submit_work([this, job = std::move(job),
-                                                              on_finished = std::move(on_finished),
-                                                              lifetime = std::weak_ptr(lifetime_)]() mutable {
-      std::exchange(job, {})(*files_);
-      loop_.post([lifetime, on_finished = std::move(on_finished)] {
-        if (!lifetime.expired()) on_finished();
-      });
-    });
+    pools_->by_queue[static_cast<size_t>(queue)].submit_work(
+        table_.get(), [this, job = std::move(job), on_finished = std::move(on_finished),
+                       lifetime = std::weak_ptr(lifetime_)]() mutable {
+          std::exchange(job, {})(*files_);
+          loop_.post([lifetime, on_finished = std::move(on_finished)] {
+            if (!lifetime.expired()) on_finished();
+          });
+        });
   }
 
   void start_durable_write(std::shared_ptr<DurableWrite> write, Callback on_finished) override {
@@ -133,6 +148,7 @@ class PosixDisk final : public Disk {
   const std::shared_ptr<ChunkScheduler> scheduler_;
   EventLoop& loop_;
   std::unique_ptr<AsyncWriter> log_writer_;
+  const std::unique_ptr<DescriptorTable> table_;  // Of a blob disk, whose files must not outlive their job.
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Expires for completions that are still posted.
   std::unique_ptr<Pools> pools_ = std::make_unique<Pools>(scheduler_->has_log());
 };
@@ -146,12 +162,13 @@ Result<std::unique_ptr<Disk>> open_posix_disk(const std::filesystem::path& direc
   if (code) return make_system_error(code.value(), "cannot resolve " + directory.string());
   HLFS_TRY(files->open_root());
   HLFS_TRY_ASSIGN(auto log_writer, AsyncWriter::create(loop));
-  return std::make_unique<PosixDisk>(std::move(files), scheduler, loop, std::move(log_writer));
+  return std::make_unique<PosixDisk>(std::move(files), scheduler, loop, std::move(log_writer), nullptr);
 }
 
 std::unique_ptr<Disk> create_posix_blob_disk(const std::filesystem::path& directory, EventLoop& loop) {
   const auto scheduler = std::make_shared<ChunkScheduler>(/*has_log=*/false);
-  return std::make_unique<PosixDisk>(create_posix_file_system(directory, scheduler), scheduler, loop, nullptr);
+  return std::make_unique<PosixDisk>(create_posix_file_system(directory, scheduler), scheduler, loop, nullptr,
+                                     std::make_unique<DescriptorTable>());
 }
 
 }  // namespace hlfs

@@ -236,6 +236,10 @@ class PosixFileSystem final : public FileSystem {
     HLFS_TRY_ASSIGN(auto file, root->open_path(path, get_open_flags(mode)));
     // A file system that refuses O_DIRECT is only slower, so the result is ignored.
     if (mode != OpenMode::kRead && mode != OpenMode::kReadState) fcntl(file.get_value(), F_SETFL, O_DIRECT);
+    // An asynchronous write of a killed server can outlast its lock of the directory, but not this one.
+    if (mode == OpenMode::kWriteLog && flock(file.get_value(), LOCK_EX | LOCK_NB) < 0 && errno == EWOULDBLOCK) {
+      return make_error(ErrorCode::kBusy, "{} is in use by another server", (root_path_ / path).string());
+    }
     // A restore may have turned the zeros of a segment into holes, whose write would fail on a full disk.
     if (mode == OpenMode::kWriteLog) fallocate(file.get_value(), 0, 0, lseek(file.get_value(), 0, SEEK_END));
     return std::make_unique<PosixFile>(std::move(file), root_path_ / path, mode, scheduler_);

@@ -9,7 +9,6 @@ import subprocess
 import pytest
 
 from fault_support import count_events, run_checked_load, skip_unless_command_succeeds
-from known_issues import expect_failure
 from local_cluster import kill_process, run_hlfs, wait_until
 from loop_disk import LoopDisk
 from mount_support import requires_fuse
@@ -108,13 +107,13 @@ def test_killed_server_starts_while_a_blob_disk_hangs(start_cluster, tmp_path):
         stack.callback(subprocess.run, ["fsfreeze", "--unfreeze", directories[1]], check=True)
         wait_until(lambda: "has not responded" in get_disk_failures(cluster))
         killed_process.kill()
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            killed_process.wait(2)
+        # The kernel releases the lock once every thread that does not wait for the hung disk has ended.
+        wait_until(lambda: subprocess.run(["flock", "--nonblock", cluster.get_data_directory(0), "true"]).returncode == 0)
         process = cluster.start_server(0)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(10)
-        with expect_failure("hung-disk-blocks-restart", is_intermittent=True):
-            assert process.returncode is None
+        wait_until(lambda: process.poll() is not None or "in use by another server" in get_disk_failures(cluster))
+        assert (process.poll(), killed_process.poll()) == (None, None)
+        put_files(cluster, tmp_path / "files", 10)
+        wait_until(lambda: len(list_blobs(directories[0])) == 10)
 
 
 def test_disk_without_space_or_inodes_causes_no_error(start_cluster, tmp_path):
