@@ -13,6 +13,13 @@ int64_t get_mount_point_depth(const proto::DataLocation& location) {
   return std::ranges::count(location.path(), '/') - static_cast<int64_t>(location.depth());
 }
 
+// A missing disk leaves the source of a bind mount as it was, so another source is the operator's choice.
+bool has_new_bind_source(const proto::DataLocation& recorded, const proto::DataLocation& location) {
+  const auto is_recorded = [&](const std::string& alias) { return std::ranges::count(recorded.aliases(), alias) > 0; };
+  // Both lists contain the path itself.
+  return location.aliases_size() > 1 && std::ranges::count_if(location.aliases(), is_recorded) == 1;
+}
+
 }  // namespace
 
 Status check_member_location(uint32_t id, const proto::DataLocation& location, const proto::ClusterMap& stored_map,
@@ -20,13 +27,12 @@ Status check_member_location(uint32_t id, const proto::DataLocation& location, c
   const auto is_mounted_in = [&](const proto::ClusterMap& map) {
     const proto::ServerRecord* server = find_server(map, id);
     return server != nullptr && server->location().path() == location.path() &&
-           server->location().depth() < location.depth();
+           server->location().depth() < location.depth() && !has_new_bind_source(server->location(), location);
   };
   if (!is_mounted_in(next_map) || is_mounted_in(stored_map)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the disk of server {} is not mounted: {} was at depth {} of its file system, and is now at depth "
-                    "{}. Mount the disk or its replacement as before, not through a bind mount of a deeper directory, "
-                    "or choose another data directory",
+                    "{}. Mount the disk or its replacement, or choose another data directory",
                     id, location.path(), find_server(next_map, id)->location().depth(), location.depth());
 }
 

@@ -47,10 +47,13 @@ Result<std::string> select_data_directory(const Config& config, const RunOptions
     return make_error(ErrorCode::kInvalidArgument, "pass --data-directory, or set data_directory in server.conf");
   }
   std::error_code ignored;
-  const auto is_default_directory = [&](const std::string& path) { return equivalent(default_directory, path, ignored); };
+  const auto is_default_directory = [&](const std::string& path) {
+    return equivalent(default_directory, path, ignored);
+  };
   // A blob directory has an identity too. One that still has a log is refused when it is opened.
   if (!default_directory.empty() && exists(default_directory / kIdentityPath, ignored) &&
-      !is_default_directory(config.data_directory) && std::ranges::none_of(config.blob_directories, is_default_directory)) {
+      !is_default_directory(config.data_directory) &&
+      std::ranges::none_of(config.blob_directories, is_default_directory)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "data_directory is {}, but {} contains a server's data; move that data or remove the setting",
                       config.data_directory, default_directory.native());
@@ -157,6 +160,7 @@ Status run_server(const std::string& config_path, const RunOptions& options) {
   if (location) {
     server_options.location.emplace().set_path(location->path);
     server_options.location->set_depth(location->depth);
+    for (const std::filesystem::path& alias : location->aliases) server_options.location->add_aliases(alias.native());
   }
   server_options.on_failure = [&](const Error& error) {
     status = make_error(error.code, "server in {}: {}", config.data_directory, describe_error(error));

@@ -3,7 +3,6 @@ import subprocess
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import wait_until
 from separate_servers import SeparateServers
 from test_faults_blob_disks import mount_tmpfs
@@ -45,6 +44,4 @@ def test_subdirectory_of_replacement_disk_is_accepted(cluster, tmp_path):
     (tmp_path / "replacement/hlfs").mkdir()
     process = start_on_bind_mount(cluster, tmp_path / "replacement/hlfs")
     wait_until(lambda: process.poll() is not None or (cluster.get_data_directory(2) / "replicas/0").exists())
-    assert process.poll() is None or "is not mounted" in cluster.read_log(2)
-    with expect_failure("bind-mounted-replacement-is-refused"):
-        assert process.poll() is None
+    assert process.poll() is None
