@@ -5,6 +5,7 @@
 #include "cluster_map/map_queries.h"
 #include "common/event_counter.h"
 #include "replication/replica_context.h"
+#include "storage/log_segments.h"
 
 namespace hlfs {
 namespace {
@@ -106,7 +107,11 @@ Task<Status> ServerIdentity::load_files() {
   // Each version only adds rows and fields. An older program would misread them, so the version is raised first.
   spdlog::info("upgrading the data directory from format version {} to {}", record_.format_version(),
                kDiskFormatVersion);
-  co_return co_await update_record([](auto& next) { next.set_format_version(kDiskFormatVersion); });
+  const auto raise_version = [](auto& next) { next.set_format_version(kDiskFormatVersion); };
+  const Status status = co_await update_record(raise_version);
+  if (!has_error(status, ErrorCode::kNoSpace)) co_return status;
+  HLFS_CO_TRY(co_await disk_.run_job(DiskQueue::kLog, kLogDirectory, &remove_spare_log_segment));
+  co_return co_await update_record(raise_version);
 }
 
 Task<Status> ServerIdentity::check_replica_owner() {

@@ -259,6 +259,16 @@ Status remove_log_segment(FileSystem& files, uint64_t file_number) {
   return files.remove_path(get_log_segment_path(file_number));
 }
 
+Status remove_spare_log_segment(FileSystem& files) {
+  HLFS_TRY_ASSIGN(const auto file_numbers, list_segment_numbers(files));
+  if (file_numbers.empty()) return {};
+  HLFS_TRY_ASSIGN(const ReplayPlan plan, scan_log(files, /*new_log_id=*/0).and_then(plan_replay));
+  if (plan.state.spare_segments.empty()) return {};
+  // There is no space for a new manifest yet. The scan has checked this one, and the next scan writes it again.
+  HLFS_TRY(remove_durably(files, kLogManifestPath));
+  return remove_durably(files, get_log_segment_path(plan.state.spare_segments.back().file_number));
+}
+
 Task<Result<LogState>> recover_log(Disk& disk, uint64_t new_log_id, const WriteAheadLog::RecordVisitor& visitor) {
   const auto scan_and_plan = [new_log_id](FileSystem& files) {
     return scan_log(files, new_log_id).and_then(plan_replay);

@@ -40,6 +40,8 @@ std::string get_log_segment_path(uint64_t file_number);
 // Creates a durable file of zeros, so that a later sync of it writes no file system metadata.
 Result<LogSegment> create_log_segment(FileSystem& files, uint64_t file_number, size_t capacity_bytes);
 Status remove_log_segment(FileSystem& files, uint64_t file_number);
+// Frees the space of one segment that recovery does not need, if there is one. The log must not be open.
+Status remove_spare_log_segment(FileSystem& files);
 
 // Replays the log, or creates one with the id `new_log_id`. See WriteAheadLog::open().
 Task<Result<LogState>> recover_log(Disk& disk, uint64_t new_log_id, const WriteAheadLog::RecordVisitor& visitor);

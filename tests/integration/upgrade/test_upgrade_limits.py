@@ -2,6 +2,8 @@
 import contextlib
 import tarfile
 
+import pytest
+
 from known_issues import expect_failure
 from local_cluster import REPOSITORY, LocalCluster, wait_until
 from oversized_bucket_fixture import ARCHIVE, NAME_COUNT
@@ -29,14 +31,13 @@ def test_oversized_bucket_is_handed_off(tmp_path):
             assert is_handed_off()
 
 
-def test_upgrade_starts_without_any_free_space(tmp_path):
+@pytest.mark.parametrize("fixture_name", ["format-1", "format-3-released"])
+def test_upgrade_starts_without_any_free_space(tmp_path, fixture_name):
     with SeparateServers(tmp_path, 1) as cluster:
         cluster.mount_disk(0, "size=64m")
-        with tarfile.open(REPOSITORY / "tests/fixtures/format-1.tar.xz") as archive:
+        with tarfile.open(REPOSITORY / f"tests/fixtures/{fixture_name}.tar.xz") as archive:
             archive.extractall(tmp_path)
         fill_file_system(cluster.get_data_directory(0))
         process = cluster.start_server(0)
         wait_until(lambda: process.poll() is not None or "is listening" in cluster.read_log(0))
-        assert process.poll() is None or "No space left on device" in cluster.read_log(0)
-        with expect_failure("upgrade-needs-free-space"):
-            assert process.poll() is None
+        assert process.poll() is None
