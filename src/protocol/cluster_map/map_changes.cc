@@ -345,6 +345,10 @@ uint32_t count_shard_equivalents(const proto::ClusterMap& map, std::optional<Ser
   return std::max<uint32_t>(get_shards_per_server(map), replica_count / kReplicaCount);
 }
 
+uint64_t compute_replica_limit(uint64_t descriptor_limit) {
+  return descriptor_limit * kReplicaCount * 3 / (2 * kDescriptorsPerShard);
+}
+
 Status check_descriptor_count(uint64_t descriptor_limit, uint32_t shard_count) {
   const uint64_t required_count = std::max(kMinimumDescriptorCount, kDescriptorsPerShard * shard_count);
   if (descriptor_limit >= required_count) return {};
@@ -434,7 +438,11 @@ Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& r
 }
 
 // A member may have stored the first entry, so other members need another shard id.
-bool replace_uncreatable_shards(proto::ClusterMap& map) {
+bool replace_uncreatable_shards(proto::ClusterMap& map, const std::set<uint32_t>& blocked_ids) {
+  // The creation skips a blocked server that is being removed, whose replicas are rebuilt anyway.
+  const auto is_blocked = [&](uint32_t id) { return blocked_ids.contains(id) && is_usable(map.servers(id)); };
+  const bool has_other_hosts =
+      count_usable_servers(map) - std::ranges::count_if(blocked_ids, is_blocked) >= kReplicaCount;
   const auto is_failed = [&map](int id) { return map.servers(id).is_failed(); };
   const auto has_majority = [&](const auto& ids) {
     return 2 * std::ranges::count_if(ids, is_failed) < std::ssize(ids);
@@ -442,7 +450,9 @@ bool replace_uncreatable_shards(proto::ClusterMap& map) {
   uint32_t abandoned_count = 0;
   for (proto::ShardRecord& shard : *map.mutable_shards()) {
     if (!shard.needs_bootstrap() || is_abandoned(shard) || map.shards_size() + abandoned_count >= kMapShard) continue;
-    if (has_majority(shard.members()) && has_majority(list_voters(shard))) continue;
+    const bool can_avoid_block =
+        has_other_hosts && !is_blocked(get_shard_server(shard)) && std::ranges::any_of(list_voters(shard), is_blocked);
+    if (has_majority(shard.members()) && has_majority(list_voters(shard)) && !can_avoid_block) continue;
     shard.clear_members();
     shard.clear_metadata_members();
     shard.set_is_drained(true);
@@ -462,9 +472,10 @@ void activate_joined_servers(proto::ClusterMap& map) {
   }
 }
 
-void plan_layout_and_replicas(proto::ClusterMap& map, const StatusIndex& statuses) {
+void plan_layout_and_replicas(proto::ClusterMap& map, const StatusIndex& statuses,
+                              const std::set<uint32_t>& blocked_ids) {
   update_layout_table(map);
-  place_replicas(map, statuses);
+  place_replicas(map, statuses, blocked_ids);
 }
 
 }  // namespace hlfs

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 
 #include "cluster_map/status_queries.h"
 #include "common/ids.h"
@@ -39,8 +40,13 @@ Status check_initial_map(const proto::ClusterMap& map);
 // Applies `request` and plans its consequences. After a failure, `map` must be discarded.
 Status apply_change(proto::ClusterMap& map, const proto::ChangeClusterRequest& request, const StatusIndex& statuses);
 
-// Replaces each shard that cannot be created because most of its members have failed. Returns whether there was one.
-bool replace_uncreatable_shards(proto::ClusterMap& map);
+// Returns the most replicas that the planner gives a server. It is 1.5 times what an operator's change may, so that a
+// cluster at its minimum limit can still replace a server.
+uint64_t compute_replica_limit(uint64_t descriptor_limit);
+
+// Replaces each shard that cannot be created, because most of its members have failed or because one is in
+// `blocked_ids`. Returns whether there was one. The next plan must get the same `blocked_ids`.
+bool replace_uncreatable_shards(proto::ClusterMap& map, const std::set<uint32_t>& blocked_ids);
 
 // Makes each joining server active whose shards all exist.
 void activate_joined_servers(proto::ClusterMap& map);
@@ -59,6 +65,7 @@ bool is_table_space_scarce(const proto::ClusterMap& map);
 bool drop_unused_tables(proto::ClusterMap& map, int oldest_used_epoch);
 
 // Appends a layout table if the weights or the shards of the servers have changed, then places the replicas.
-void plan_layout_and_replicas(proto::ClusterMap& map, const StatusIndex& statuses);
+void plan_layout_and_replicas(proto::ClusterMap& map, const StatusIndex& statuses,
+                              const std::set<uint32_t>& blocked_ids = {});
 
 }  // namespace hlfs

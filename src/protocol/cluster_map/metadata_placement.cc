@@ -22,7 +22,8 @@ constexpr double kNominalLoad = 1.0 / 1024;
 
 class MetadataPlanner {
  public:
-  MetadataPlanner(const proto::ClusterMap& map, const StatusIndex& statuses) : map_(map) {
+  MetadataPlanner(const proto::ClusterMap& map, const StatusIndex& statuses, SpaceBudget& budget)
+      : map_(map), budget_(budget) {
     std::map<std::string, size_t> domains;
     std::set<size_t> usable_domains;
     for (const proto::ServerRecord& server : map.servers()) {
@@ -117,7 +118,8 @@ class MetadataPlanner {
       const uint32_t id = (group.record->id() + offset) % hosts_.size();
       std::tuple cost(hosts_[id].is_impaired, is_overloaded(id), size_t{0}, !contains_id(group.record->members(), id),
                       hosts_[id].load / hosts_[id].weight);
-      if ((best_id && cost >= best_cost) || !is_eligible(group, id)) continue;
+      if ((best_id && cost >= best_cost) || !is_eligible(group, id) || !budget_.can_open_replica(*group.record, id))
+        continue;
       std::get<2>(cost) = count_conflicts(group, id);
       if (!best_id || cost < best_cost) std::tie(best_id, best_cost) = std::tuple(id, cost);
     }
@@ -127,24 +129,27 @@ class MetadataPlanner {
   void insert_member(PlannedGroup& group, size_t index, uint32_t id) {
     group.metadata_members.insert(group.metadata_members.begin() + index, id);
     hosts_[id].load += get_load(*group.record);
+    budget_.add_open_replicas(*group.record, id, 1);
   }
 
   void erase_member(PlannedGroup& group, size_t index) {
     hosts_[group.metadata_members[index]].load -= get_load(*group.record);
+    budget_.add_open_replicas(*group.record, group.metadata_members[index], -1);
     group.metadata_members.erase(group.metadata_members.begin() + index);
   }
 
   const proto::ClusterMap& map_;
+  SpaceBudget& budget_;
   std::vector<Host> hosts_;
   size_t domain_count_ = 0;  // With a usable server.
 };
 
 }  // namespace
 
-void place_metadata_members(const proto::ClusterMap& map, const StatusIndex& statuses, bool may_improve,
-                            std::vector<PlannedGroup>& groups) {
+void place_metadata_members(const proto::ClusterMap& map, const StatusIndex& statuses, SpaceBudget& budget,
+                            bool may_improve, std::vector<PlannedGroup>& groups) {
   if (get_voter_count(map) == kReplicaCount) return;
-  MetadataPlanner planner(map, statuses);
+  MetadataPlanner planner(map, statuses, budget);
   for (PlannedGroup& group : groups) planner.retain_members(group);
   for (PlannedGroup& group : groups) {
     if (group.blob_holders.size() == kReplicaCount) {

@@ -82,7 +82,9 @@ std::vector<ServerId> list_blob_hosts(const proto::ShardRecord& record, const St
 // Each ordinal is balanced by itself, because a wide directory loads the shards of only one.
 class Planner {
  public:
-  Planner(proto::ClusterMap& map, const StatusIndex& statuses) : map_(map), statuses_(statuses), space_(map, statuses) {
+  Planner(proto::ClusterMap& map, const StatusIndex& statuses, const std::set<uint32_t>& blocked_ids)
+      : map_(map), statuses_(statuses), space_(map, statuses) {
+    for (const uint32_t id : blocked_ids) space_.block_server(id);
     const std::vector<std::vector<ShardId>> shards = list_shards_by_server(map);
     std::map<std::string, size_t> domains;
     for (const proto::ServerRecord& server : map.servers()) {
@@ -125,7 +127,7 @@ class Planner {
     std::vector<PlannedGroup> planned_groups;
     planned_groups.reserve(groups_.size());
     for (const Group& group : groups_) planned_groups.push_back({group.record, list_blob_holders(group)});
-    place_metadata_members(map_, statuses_, /*may_improve=*/!is_rebuilding(), planned_groups);
+    place_metadata_members(map_, statuses_, space_, /*may_improve=*/!is_rebuilding(), planned_groups);
     for (const PlannedGroup& group : planned_groups) store_members(group);
   }
 
@@ -431,9 +433,9 @@ class Planner {
 
 }  // namespace
 
-void place_replicas(proto::ClusterMap& map, const StatusIndex& statuses) {
+void place_replicas(proto::ClusterMap& map, const StatusIndex& statuses, const std::set<uint32_t>& blocked_ids) {
   unify_failure_domains(map);
-  Planner(map, statuses).place_replicas();
+  Planner(map, statuses, blocked_ids).place_replicas();
 }
 
 bool is_full_destination(const proto::ShardRecord& group, uint32_t id, const StatusIndex& statuses) {

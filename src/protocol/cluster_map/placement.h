@@ -1,6 +1,8 @@
 // Decides which servers hold the replicas of each Raft group.
 #pragma once
 
+#include <set>
+
 #include "cluster_map/status_queries.h"
 #include "proto/cluster_map.pb.h"
 
@@ -22,9 +24,11 @@ namespace hlfs {
 //
 // A server in maintenance gets a replica of an existing group only if rule 1 or 2 requires it.
 //
-// A follower is placed only on a server that has space for it according to `statuses` (SpaceBudget). If there is none,
-// the group gets lacks_space, and the caller repeats the call with later statuses.
-void place_replicas(proto::ClusterMap& map, const StatusIndex& statuses);
+// A follower is placed only on a server that has space and descriptors for it according to `statuses` (SpaceBudget). If
+// there is none, the group gets lacks_space, and the caller repeats the call with later statuses.
+//
+// The servers in `blocked_ids` get no further replica.
+void place_replicas(proto::ClusterMap& map, const StatusIndex& statuses, const std::set<uint32_t>& blocked_ids = {});
 
 // Gives failure domains that differ only in case the spelling of their first server, and returns whether that has
 // changed one. place_replicas() calls it.

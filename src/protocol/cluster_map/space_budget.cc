@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster_map/map_changes.h"
 #include "cluster_map/map_queries.h"
 
 namespace hlfs {
@@ -16,6 +17,10 @@ constexpr int64_t kLargestBlobBytes = 4 << 20;
 // The log grows in segments of 4 MiB, which would take the whole margin of a small disk.
 constexpr int64_t kLogGrowthBytes = 16 << 20;
 
+bool is_host(const proto::ShardRecord& group, uint32_t server_id) {
+  return has_voter(group, server_id) || contains_id(group.leaving_members(), server_id);
+}
+
 }  // namespace
 
 SpaceBudget::SpaceBudget(const proto::ClusterMap& map, StatusIndex statuses)
@@ -29,6 +34,9 @@ SpaceBudget::SpaceBudget(const proto::ClusterMap& map, StatusIndex statuses)
     // A server that is being added has no status yet. It is empty, and its weight limits its replicas.
     if (status != nullptr || (!shards[id].empty() && map.shards(shards[id].front()).members().empty()))
       server.available = {kUnlimited, kUnlimited, kUnlimited};
+    if (const proto::ServerRecord& record = map.servers(id); record.has_descriptor_limit())
+      server.available_replica_count =
+          static_cast<int64_t>(compute_replica_limit(std::min<uint64_t>(record.descriptor_limit(), INT32_MAX)));
     if (status == nullptr) continue;
     server.capacity = {static_cast<int64_t>(status->capacity_bytes()), static_cast<int64_t>(status->inode_count())};
     server.available.bytes = static_cast<int64_t>(status->available_bytes());
@@ -40,6 +48,7 @@ SpaceBudget::SpaceBudget(const proto::ClusterMap& map, StatusIndex statuses)
     server.available.row_bytes = static_cast<int64_t>(data_disk.available_bytes());
   }
   for (const proto::ShardRecord& shard : map.shards()) {
+    for (const ServerId id : list_hosts(shard)) --servers_[id].available_replica_count;
     if (shard.needs_bootstrap() || shard.is_drained()) continue;
     const std::optional<Space> size = estimate_replica_size(shard, statuses);
     if (size && size->bytes == 0) continue;
@@ -81,11 +90,23 @@ bool SpaceBudget::fits_with_margin(int64_t size, int64_t available, int64_t maxi
   return size + std::min(size * shards_per_server_, maximum_margin) <= available;
 }
 
+bool SpaceBudget::can_open_replica(const proto::ShardRecord& group, uint32_t server_id) const {
+  return servers_[server_id].available_replica_count > 0 || group.id() == kMapShard || is_host(group, server_id) ||
+         get_shard_server(group) == server_id;
+}
+
+void SpaceBudget::add_open_replicas(const proto::ShardRecord& group, uint32_t server_id, int replica_count) {
+  if (group.id() != kMapShard && !is_host(group, server_id))
+    servers_[server_id].available_replica_count -= replica_count;
+}
+
 bool SpaceBudget::has_space_for(const proto::ShardRecord& group, uint32_t server_id) const {
+  if (!can_open_replica(group, server_id)) return false;
   const auto entry = replica_sizes_.find(group.id());
   if (entry == replica_sizes_.end()) return true;
   const std::optional<Space>& size = entry->second;
-  const auto& [capacity, available] = servers_[server_id];
+  const Space& capacity = servers_[server_id].capacity;
+  const Space& available = servers_[server_id].available;
   const auto compute_margin = [](int64_t bytes) { return std::clamp(kLogGrowthBytes, bytes / 20, bytes / 10); };
   return size && fits_with_margin(size->bytes, available.bytes, compute_margin(capacity.bytes)) &&
          fits_with_margin(size->row_bytes, available.row_bytes, compute_margin(capacity.row_bytes)) &&
@@ -93,6 +114,7 @@ bool SpaceBudget::has_space_for(const proto::ShardRecord& group, uint32_t server
 }
 
 void SpaceBudget::add_replicas(const proto::ShardRecord& group, uint32_t server_id, int replica_count) {
+  add_open_replicas(group, server_id, replica_count);
   const auto entry = replica_sizes_.find(group.id());
   if (entry == replica_sizes_.end() || !entry->second) return;
   servers_[server_id].available.bytes -= replica_count * entry->second->bytes;

@@ -9,7 +9,8 @@
 
 namespace hlfs {
 
-// Tells which servers have the bytes and the inodes for a further replica. See journal/replica-placement.md.
+// Tells which servers have the bytes, the inodes and the descriptors for a further replica. See
+// journal/replica-placement.md.
 class SpaceBudget {
  public:
   // Reserves the replicas that are being copied. With empty `statuses`, every replica fits everywhere.
@@ -20,6 +21,12 @@ class SpaceBudget {
   void reserve_replica(const proto::ShardRecord& group, uint32_t server_id) { add_replicas(group, server_id, 1); }
   void release_replica(const proto::ShardRecord& group, uint32_t server_id) { add_replicas(group, server_id, -1); }
 
+  // These concern only the descriptors, and the three functions above include them. A server can always open its own
+  // shards, the map, and the groups that it hosts already.
+  bool can_open_replica(const proto::ShardRecord& group, uint32_t server_id) const;
+  void add_open_replicas(const proto::ShardRecord& group, uint32_t server_id, int replica_count);
+  void block_server(uint32_t server_id) { servers_[server_id].available_replica_count = 0; }
+
  private:
   struct Space {
     int64_t bytes = 0;
@@ -29,6 +36,7 @@ class SpaceBudget {
   struct ServerSpace {
     Space capacity;
     Space available;
+    int64_t available_replica_count = INT32_MAX;
   };
 
   static std::optional<Space> estimate_replica_size(const proto::ShardRecord& group, const StatusIndex& statuses);

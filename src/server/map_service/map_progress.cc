@@ -37,7 +37,7 @@ bool record_created_shards(proto::ClusterMap& map, const Observations& observati
     // A follower that still recovers would wait for the leader forever if that were lost now.
     const auto is_ready = [&](const proto::FollowerStatus& follower) {
       return follower.is_caught_up() || is_unresponsive(follower.server()) ||
-             observations.blocked_servers.contains(follower.server());
+             (observations.blocked_servers.contains(follower.server()) && !is_usable(map.servers(follower.server())));
     };
     if (has_committed_members(shard, leader) && std::ranges::all_of(leader.replica->followers(), is_ready)) {
       created_shards.push_back(&shard);
@@ -247,13 +247,19 @@ void record_removed_servers(proto::ClusterMap& map, const Observations& observat
 }  // namespace
 
 bool is_bootstrap_blocked(const proto::ClusterMap& map, uint32_t id, const proto::ServerStatus& status) {
-  // No other server's replicas would be rebuilt, so files would move to a shard that keeps only two copies.
-  if (map.servers(id).membership() != proto::MEMBERSHIP_REMOVING) return false;
+  // Without a leader, blocked_reason can also describe a wait for other servers.
+  const auto is_blocked = [](const proto::ReplicaStatus& replica) {
+    return replica.has_leader() && !replica.blocked_reason().empty();
+  };
+  // An active server may only be slow to open its new replicas. One that is being removed has left its other groups.
+  const proto::Membership membership = map.servers(id).membership();
+  const bool has_disk_fault = status.is_full() || std::ranges::any_of(status.replicas(), is_blocked);
+  if (membership != proto::MEMBERSHIP_REMOVING && (membership != proto::MEMBERSHIP_ACTIVE || !has_disk_fault))
+    return false;
   return std::ranges::any_of(map.shards(), [&](const proto::ShardRecord& shard) {
     if (!shard.needs_bootstrap() || !has_voter(shard, id)) return false;
     const proto::ReplicaStatus* replica = find_replica(&status, shard.id());
-    // Without a leader, blocked_reason can also describe a wait for other servers.
-    return replica == nullptr || replica->is_closed() || (replica->has_leader() && !replica->blocked_reason().empty());
+    return replica == nullptr || replica->is_closed() || is_blocked(*replica);
   });
 }
 
@@ -278,7 +284,7 @@ void advance_map(proto::ClusterMap& map, const Observations& observations, const
   if (map.tables().empty() && !needs_planning) return;
   needs_planning |= record_returned_servers(map, observations);
   needs_planning |= record_failed_servers(map, observations, options);
-  needs_planning |= replace_uncreatable_shards(map);
+  needs_planning |= replace_uncreatable_shards(map, observations.blocked_servers);
   needs_planning |= record_capacities(map, observations);
   needs_planning |= unify_failure_domains(map);
   needs_planning |= std::ranges::any_of(map.shards(), &proto::ShardRecord::lacks_space);
@@ -289,7 +295,7 @@ void advance_map(proto::ClusterMap& map, const Observations& observations, const
     const uint32_t owner = get_shard_server(shard);
     needs_planning |= !is_abandoned(shard) && is_usable(map.servers(owner)) && !contains_id(shard.members(), owner);
   }
-  if (needs_planning) plan_layout_and_replicas(map, observations.statuses);
+  if (needs_planning) plan_layout_and_replicas(map, observations.statuses, observations.blocked_servers);
   record_locations(map, observations);
   record_descriptor_limits(map, observations);
   record_downtimes(map, observations, options);

@@ -21,7 +21,7 @@ struct Observations {
   std::set<uint32_t> blocked_servers;  // is_bootstrap_blocked() has held for ClusterOptions::removal_timeout.
 };
 
-// Whether server `id` is being removed and lacks a working replica of a new shard, as with a full or hung disk.
+// Whether server `id` lacks a working replica of a new shard because of a full or hung disk.
 bool is_bootstrap_blocked(const proto::ClusterMap& map, uint32_t id, const proto::ServerStatus& status);
 
 bool is_replacement_suspended(const proto::ClusterMap& map, const Observations& observations);

@@ -161,7 +161,8 @@ Task<> MapService::bootstrap_shards(ServerId id, uint64_t incarnation) {
       const std::optional<Instant> failure_time =
           member < servers_.size() ? servers_[member].first_failure_time : std::nullopt;
       const bool is_unresponsive = failure_time && runtime_.get_time() - *failure_time >= options_.removal_timeout;
-      if (is_unresponsive || map->servers(member).is_failed() || has_block_timed_out(member)) {
+      const bool is_skipped = has_block_timed_out(member) && !is_usable(map->servers(member));
+      if (is_unresponsive || map->servers(member).is_failed() || is_skipped) {
         request.add_lost_servers(member);
       }
     }

@@ -207,7 +207,8 @@ class HealthCheck {
       return;
     }
     if (leader.replica == nullptr) return report_missing_leader(group);
-    if (group.lacks_space()) add_group_cause("REBUILD_BLOCKED", group, "no server that is up has space for a replica");
+    if (group.lacks_space())
+      add_group_cause("REBUILD_BLOCKED", group, "no server that is up has space and descriptors for a replica");
     check_copies(group, leader);
     if (group.is_moving())
       add_group_cause("REPLICA_MOVING", group, "to servers {}", fmt::join(list_voters(group), ", "));

@@ -1,10 +1,9 @@
 """A member that answers status requests, but cannot write to its data directory, blocks no join or removal."""
-import contextlib
+import json
 import subprocess
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import HLFS_BINARY, wait_until
 from loop_disk import LoopDisk
 from separate_servers import SeparateServers
@@ -69,11 +68,13 @@ def test_removal_of_blocked_member_finishes_join(tmp_path, fault):
         assert cluster.run_json("fsck")["file_count"] == 1
 
 
-def test_join_finishes_beside_blocked_member(tmp_path):
+@pytest.mark.parametrize("fault", ["hung", "full"])
+def test_join_finishes_beside_blocked_member(tmp_path, fault):
     with SeparateServers(tmp_path, 4) as cluster:
-        create_cluster_with_blocked_disk(cluster, "full")
-        join_process = start_join(cluster)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            join_process.wait(15)
-        with expect_failure("blocked-disk-blocks-join"):
-            assert join_process.returncode == 0
+        create_cluster_with_blocked_disk(cluster, fault)
+        assert start_join(cluster).wait(180) == 0
+        status = json.loads(cluster.run("status", "--json", check=False).stdout)
+        holders = [sorted(shard["blob_holders"]) for shard in status["shards"]
+                   if shard["id"] in status["servers"][3]["shards"]]
+        assert holders == [[0, 1, 3]] * 4
+        assert cluster.run("get", "/file", "-").stdout == CONTENT

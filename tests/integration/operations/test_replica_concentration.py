@@ -1,5 +1,4 @@
 """No server gets more replicas than its limit of open files permits."""
-from known_issues import expect_failure
 from local_cluster import wait_until
 from separate_servers import SeparateServers
 
@@ -43,5 +42,4 @@ def test_servers_survive_the_replacement_of_others(tmp_path):
             cluster.kill_server(server_id)
         wait_until(lambda: "SERVER_FAILED" in cluster.get_problem_codes())
         cluster.run("rebalance", "wait", "--timeout", 10, check=False)
-        with expect_failure("replacement-exceeds-descriptor-limit", is_intermittent=True):
-            assert servers[0].poll() is None and cluster.read_log(0).count("Too many open files") == 0
+        assert servers[0].poll() is None and cluster.read_log(0).count("Too many open files") == 0
