@@ -59,8 +59,9 @@ Task<Status> BlobScrubber::scrub_blob(proto::BlobReference blob) {
 }
 
 void BlobScrubber::request_repair(const proto::BlobReference& blob) {
-  if (requested_ids_.size() >= kMaximumRetriedBlobCount || !requested_ids_.emplace(blob.id()).second) return;
-  request_tasks_.spawn(run_requested_repair(blob));
+  // A sweep finds any number of missing files.
+  if (requested_ids_.size() >= kMaximumRetriedBlobCount) return sweeper_.request_sweep_if_idle();
+  if (requested_ids_.emplace(blob.id()).second) request_tasks_.spawn(run_requested_repair(blob));
 }
 
 Task<> BlobScrubber::run_requested_repair(proto::BlobReference blob) {
@@ -117,12 +118,32 @@ Task<> BlobScrubber::store_progress() {
   std::ignore = co_await context_.disks.get_primary().run_job(DiskQueue::kMetadata, directory_, write_progress);
 }
 
+// A metadata member has few of the blobs, so this follows its files instead of the rows. A later pass repeats a
+// listing or a repair that fails.
+Task<> BlobScrubber::scrub_substitute_copies() {
+  const BlobPartitionSet partitions = (co_await blobs_.get_store().list_partitions()).value_or(BlobPartitionSet());
+  for (size_t partition = 0; partition < kBlobPartitionCount && !blobs_.is_holder(); ++partition) {
+    if (!partitions.test(partition)) continue;
+    const Result<std::vector<StoredBlob>> files = co_await blobs_.get_store().list_partition(partition);
+    if (!files) continue;
+    const BlobSpace space = context_.disks.get_blob_space();
+    for (const StoredBlob& file : *files) {
+      const std::optional<std::string> row = state_.get_store().get(encode_blob_key(file.name.to_id()));
+      if (!row) continue;
+      const proto::BlobReference blob = decode_blob_row(*row).value();
+      if (!co_await scrub_blob(blob)) request_repair(blob);
+      co_await sleep_for(context_.runtime, compute_scrub_duration(blob, space.capacity_bytes - space.available_bytes));
+    }
+  }
+}
+
 Task<> BlobScrubber::run_pass() {
   const ReplicationOptions& options = context_.options;
   Instant cursor_time = context_.runtime.get_time();
   unrepaired_blobs_.clear();
   ++context_.totals->scrub_count;
   const ScopeGuard registration([this] { --context_.totals->scrub_count; });
+  if (!blobs_.is_holder()) co_await scrub_substitute_copies();
   for (auto batch = list_blobs(progress_.start_key()); !batch.empty(); batch = list_blobs(progress_.start_key())) {
     const BlobSpace space = context_.disks.get_blob_space();
     for (const proto::BlobReference& blob : batch) {

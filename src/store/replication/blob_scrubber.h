@@ -26,6 +26,7 @@ class BlobScrubber {
   Task<> scrub_periodically();
   // Scrubs the blobs from progress_.start_key() on.
   Task<> run_pass();
+  Task<> scrub_substitute_copies();
   Task<> load_progress();
   Task<> store_progress();
   Task<> retry_repairs_if_due();

@@ -71,6 +71,18 @@ TEST_F(MetadataMemberTest, SubstituteKeepsCopiesAcrossRestartUntilHolderHasThem)
   move_group({0, 1, 2, 3, 4});
 }
 
+TEST_F(MetadataMemberTest, ScrubRepairsTheCopyOfASubstitute) {
+  cluster_.crash_server(2);
+  add_blobs(1);
+  SimulatedDrive& drive = cluster_.get_server(3).drive;
+  const std::string path = drive.list_paths("replicas/0/blobs/").at(0);
+  const std::optional<std::string> content = drive.read_durable_file(path);
+  drive.corrupt_file(path, 10'000);
+  ASSERT_NE(drive.read_durable_file(path), content);
+  simulator_.run_for(1min);
+  EXPECT_TRUE(drive.read_durable_file(path) == content);
+}
+
 TEST_F(MetadataMemberTest, TwoPausedHoldersDelayOneUploadByLessThanLease) {
   for (const uint32_t id : {1, 2}) cluster_.get_server(id).process.pause();
   const Instant start_time = simulator_.get_time();
