@@ -1,6 +1,6 @@
 # A read of one damaged RocksDB block ends the whole server
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -9,6 +9,10 @@ damaged replicas cost four exits. No client saw an error.
 
 **Cause.** `RocksDbReader::check_read` calls `exit_process` for every failed read.
 
-**Proposed fix.** Close only that replica, and rebuild it as after a scrub. At least verify all rows of the server at the start after such an exit.
+**Fix.** The read throws an `Interruption`, the leader's term ends before any other coroutine resumes, and the host closes that replica. It then opens as after a restart.
+[Failed reads of rows](../failed-row-reads.md) has the design and its limits.
 
-**Test.** `test_damaged_block_read.py::test_read_of_a_damaged_block_stops_no_server`.
+**Cost.** The shard of a leader waits for an election timeout, where the exit had refused connections at once. A sole voter's shard stays closed, as it did after the restart.
+
+**Test.** `DamagedBlockTest.FailedReadsUnderLoadAndAGrowthCloseOnlyTheirReplicas`, `RocksDbStoreTest.CorruptBlockInterruptsItsReaderAndFailsNextOpen`,
+`test_damaged_block_read.py::test_read_of_a_damaged_block_stops_no_server`.

@@ -1,5 +1,7 @@
 #include "simulator/memory_database.h"
 
+#include "storage/read_failure.h"
+
 namespace hlfs {
 namespace {
 
@@ -9,24 +11,41 @@ constexpr uint64_t kWritesPerSpontaneousFlush = 4;
 template <class Interface>
 class RowMapReader : public Interface {
  public:
-  explicit RowMapReader(RowMap rows) : rows_(std::move(rows)) {}
+  RowMapReader(SimulatedFileSystem& files, SimulatedInode::Pointer inode, RowMap rows)
+      : files_(files), inode_(std::move(inode)), rows_(std::move(rows)) {}
 
-  std::optional<std::string> get(std::string_view key) const override { return rows_.get_row(key); }
+  std::optional<std::string> get(std::string_view key) const override {
+    inject_damage();
+    return rows_.get_row(key);
+  }
+  bool may_contain(std::string_view key) const override { return rows_.get_row(key).has_value(); }
   void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) const override {
+    inject_damage();
     rows_.scan_rows(begin, end, visitor);
   }
   std::unique_ptr<KeyValueReader> create_snapshot() const override {
-    return std::make_unique<RowMapReader<KeyValueReader>>(rows_);
+    return std::make_unique<RowMapReader<KeyValueReader>>(files_, inode_, rows_);
   }
 
  protected:
+  SimulatedFileSystem& files_;
+  SimulatedInode::Pointer inode_;
   RowMap rows_;
+
+ private:
+  void inject_damage() const {
+    constexpr uint64_t kBound = uint64_t{1} << 32;
+    const double probability = files_.get_options().row_damage_probability;
+    if (probability == 0 || static_cast<double>(files_.generate_random(kBound)) >= probability * kBound) return;
+    inode_->is_corrupt = true;
+    throw RowReadError{{ErrorCode::kCorruption, "injected damage of a block"}};
+  }
 };
 
 class MemoryDatabase final : public RowMapReader<Database> {
  public:
-  MemoryDatabase(SimulatedFileSystem& files, SimulatedInode::Pointer inode)
-      : RowMapReader(inode->flushed_rows), files_(files), inode_(std::move(inode)) {}
+  MemoryDatabase(SimulatedFileSystem& files, const SimulatedInode::Pointer& inode)
+      : RowMapReader(files, inode, inode->flushed_rows) {}
 
   Status write(std::span<const RowChange> changes) override {
     HLFS_TRY(files_.begin_operation());
@@ -56,8 +75,6 @@ class MemoryDatabase final : public RowMapReader<Database> {
   void clear_damage() override { damage_.reset(); }
 
  private:
-  SimulatedFileSystem& files_;
-  SimulatedInode::Pointer inode_;
   std::optional<Error> damage_;
 };
 

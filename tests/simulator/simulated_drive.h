@@ -29,6 +29,8 @@ struct DriveOptions {
   Duration background_latency = 0s;  // Added for DiskQueue::kBackground.
   // The probability that a file or database operation fails with kIoError.
   double error_probability = 0;
+  // The probability that a read of an open database meets a damaged block. The database then fails its next open.
+  double row_damage_probability = 0;
   // If not 0, the drive is a hard disk: its jobs run one at a time, from the queues in turn, and each read, write, sync
   // and removal takes the inverse of this rate.
   int operations_per_second = 0;

@@ -75,6 +75,7 @@ class SimulatedFileSystem final : public FileSystem {
   void count_device_operation() { ++device_operation_count_; }
   uint64_t get_device_operation_count() const { return device_operation_count_; }
   uint64_t get_used_bytes() const { return used_bytes_; }
+  const DriveOptions& get_options() const { return options_; }
   uint64_t generate_random(uint64_t bound) { return random_() % bound; }
 
   // Returns the files and databases by path.

@@ -48,14 +48,14 @@ class PartitionScheduler::Partition final : public Runtime {
   void run_events_and_timers() {
     // NOLINTNEXTLINE(modernize-loop-convert): outside of a parallel phase, an event may add another.
     for (size_t index = 0; index < events_.size(); ++index) {
-      std::exchange(events_[index], {})->run();
+      run_interruptible([&] { std::exchange(events_[index], {})->run(); });
       run_ready_coroutines();
     }
     events_.clear();
     const Instant now = get_time();
     // A simulated clock does not advance, so a timer that restarts itself would never yield.
     for (size_t count = timers_.size(); count > 0 && timers_.get_first_deadline() <= now; --count) {
-      timers_.remove(timers_.get_first_id())();
+      run_interruptible(timers_.remove(timers_.get_first_id()));
       run_ready_coroutines();
     }
   }

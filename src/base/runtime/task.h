@@ -33,6 +33,17 @@ struct Interruption {
   std::shared_ptr<const void> token;  // Each such task holds a reference.
 };
 
+// Calls `function`. Returns false if an Interruption has ended it.
+template <class Function>
+bool run_interruptible(Function&& function) {
+  try {
+    std::forward<Function>(function)();
+    return true;
+  } catch (const Interruption&) {
+    return false;
+  }
+}
+
 // Returns the current exception. Ends the process unless that is an Interruption.
 std::exception_ptr capture_interruption() noexcept;
 

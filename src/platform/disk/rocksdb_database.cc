@@ -31,6 +31,7 @@
 #include "disk/rocksdb_manifest.h"
 #include "event_loop/file_descriptor.h"
 #include "runtime/synchronization.h"
+#include "storage/read_failure.h"
 
 namespace hlfs {
 namespace {
@@ -60,9 +61,13 @@ constexpr const char* kDamageMarker = "DAMAGED";
 
 std::atomic<uint64_t> running_flush_bytes = 0;
 
+// The marker needs no sync: if it is lost, the damage is detected again.
+void mark_as_corrupt(const std::filesystem::path& directory, const rocksdb::Status& status) {
+  std::ofstream(directory / kCorruptionMarker) << status.ToString() << '\n';
+}
+
 [[noreturn]] void exit_process(const std::filesystem::path& directory, const rocksdb::Status& status, bool is_corrupt) {
-  // The marker needs no sync: if it is lost, the damage is detected again.
-  if (is_corrupt) std::ofstream(directory / kCorruptionMarker) << status.ToString() << '\n';
+  if (is_corrupt) mark_as_corrupt(directory, status);
   spdlog::critical("database {}: {}; {}", directory.string(), status.ToString(),
                    is_corrupt ? "the next start rebuilds this replica from its peers" : "check the disk and restart");
   spdlog::default_logger()->flush();
@@ -126,6 +131,13 @@ class DamageRecord {
     const std::lock_guard lock(mutex_);
     has_damaged_tables_ = damage && (is_in_table_file || has_damaged_tables_);
     damage_ = std::move(damage);
+  }
+
+  // Writes no marker, because a failed read has its own.
+  void set_read_error(Error error) {
+    const std::lock_guard lock(mutex_);
+    has_damaged_tables_ = true;
+    damage_ = std::move(error);
   }
 
  private:
@@ -336,7 +348,12 @@ class RocksDbReader : public Interface {
  private:
   // Every table file is open already, so an I/O error here is an unreadable block.
   void check_read(const rocksdb::Status& status) const {
-    if (!status.ok()) exit_process(instance_->directory, status, /*is_corrupt=*/true);
+    if (status.ok()) return;
+    mark_as_corrupt(instance_->directory, status);
+    const Error error{ErrorCode::kCorruption,
+                      fmt::format("database {}: {}", instance_->directory.string(), status.ToString())};
+    instance_->damage_record->set_read_error(error);
+    throw RowReadError{error};
   }
 
   std::shared_ptr<const rocksdb::Snapshot> snapshot_;

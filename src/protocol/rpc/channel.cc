@@ -227,9 +227,12 @@ void Channel::start_handler(const RpcHeader& header, Message request, AdmissionT
   ticket.request_bytes = request.get_size();
   ++held_request_count_;
   held_request_bytes_ += ticket.request_bytes;
-  context_.handlers.at(header.method_id)
-      .function(std::string_view(request.body).substr(kRpcHeaderBytes),
-                IncomingCall(shared_from_this(), header.call_id, std::move(request.payload), ticket));
+  // The call of an interrupted handler times out.
+  run_interruptible([&] {
+    context_.handlers.at(header.method_id)
+        .function(std::string_view(request.body).substr(kRpcHeaderBytes),
+                  IncomingCall(shared_from_this(), header.call_id, std::move(request.payload), ticket));
+  });
 }
 
 void Channel::finish_handler(const AdmissionTicket& ticket) {

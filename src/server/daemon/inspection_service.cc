@@ -25,7 +25,12 @@ Failure make_no_replica_error(uint32_t shard) {
 
 template <class Response>
 Task<> reply_with_result(Task<Result<Response>> task, IncomingCall call) {
-  const Result<Response> result = co_await task;
+  Result<Response> result;
+  try {
+    result = co_await task;
+  } catch (const Interruption&) {
+    result = make_error(ErrorCode::kBusy, "a replica has damaged rows; see `hlfs status`");
+  }
   result ? call.send_reply(*result) : call.send_error(result.error());
 }
 
@@ -132,15 +137,17 @@ Task<bool> InspectionService::is_blob_intact(const proto::CheckBlobsRequest& req
   if (request.verify_content()) {
     const Status status = co_await store->verify_blob(blob);
     if (status) co_return true;
-    if (!has_error(status, ErrorCode::kNotFound)) host_.request_blob_repair(shard, blob);
   } else {
     const Result<bool> is_present = co_await store->contains_blob(blob, /*was_durable=*/true);
     if (is_present && *is_present) co_return true;
   }
   // A blob that was deleted after the snapshot is not missing.
   const KeyValueReader* rows = host_.find_rows(shard);
-  if (rows == nullptr || host_.get_status(shard)->applied_index() <= request.snapshot_index()) co_return false;
-  co_return !rows->get(encode_blob_key(blob.id()));
+  if (rows == nullptr) co_return false;
+  if (host_.get_status(shard)->applied_index() > request.snapshot_index() && !rows->get(encode_blob_key(blob.id())))
+    co_return true;
+  if (request.verify_content()) host_.request_blob_repair(shard, blob);
+  co_return false;
 }
 
 Task<Result<proto::CheckBlobsReply>> InspectionService::check_blobs(proto::CheckBlobsRequest request) {

@@ -25,8 +25,8 @@ LeaderTerm::LeaderTerm(const ReplicaContext& context, ShardId shard, RaftNode& n
 LeaderTerm::~LeaderTerm() { service_.reset(); }
 
 LogIndex LeaderTerm::propose(const proto::Command& command, Urgency urgency) {
-  // The destructors of a service can propose after the term has ended.
-  if (!is_current()) return get_next_index();
+  // The destructors of a service can propose after the term has ended, or while a failed read unwinds them.
+  if (!is_current() || state_.get_store().get_read_failure().get_error()) return get_next_index();
   for (const proto::RowWrite& write : command.writes()) {
     HLFS_CHECK(write.key() >= kFirstServiceKey && write.key() < kRowsEnd, "the first byte of a key must be 0x20-0xfe");
   }

@@ -98,10 +98,17 @@ Replica::Replica(const ReplicaContext& context, SharedLog& log, ShardId shard, S
   apply_timer_.start(0s, [this] {
     if (context_.handlers.on_rows_changed) context_.handlers.on_rows_changed(shard_);
   });
+  read_failure_task_.spawn(end_term_after_read_failure());
   schedule_output();
 }
 
 Replica::~Replica() { leader_term_.reset(); }
+
+// No request may see the state that an interrupted one has left.
+Task<> Replica::end_term_after_read_failure() {
+  co_await state_.get_store().get_read_failure().wait_for_error();
+  leader_term_.reset();
+}
 
 void Replica::set_placement(const GroupPlacement& placement, StartMode mode) {
   node_.set_placement(placement.members, placement.version, placement.settled_version, placement.metadata_members);
@@ -129,8 +136,7 @@ void Replica::force_promotion(LogPosition last_written) {
   schedule_output();
 }
 
-std::optional<RaftNode::DurableState> Replica::export_log() const {
-  if (store_lock_.get_used_count() > 0) return std::nullopt;
+RaftNode::DurableState Replica::export_log() const {
   RaftNode::DurableState state{.term = node_.get_term(), .log = node_.get_log(), .has_lost_log = has_lost_log_};
   state.log.truncate_after(node_.get_written_index());
   state.committed = state.log.get_position(std::min(node_.get_commit_index(), node_.get_written_index()));
@@ -311,6 +317,7 @@ void Replica::handle_node_change() {
 }
 
 void Replica::apply_entries() {
+  if (has_read_failure()) return;
   const RaftLog& log = node_.get_log();
   const LogIndex previous_index = state_.get_applied().index;
   const LogIndex limit = std::min(node_.get_commit_index(), node_.get_written_index());
@@ -484,7 +491,7 @@ void Replica::serve_keep(proto::KeepCopiesRequest request, IncomingCall call) {
 void Replica::serve_snapshot(const proto::ReadSnapshotRequest& request, IncomingCall call) {
   // The term of a recovering replica can be older than its rows.
   if (is_installing_ || node_.is_recovering()) return call.send_error({ErrorCode::kBusy, "the replica is recovering"});
-  // A read of the damaged block would end the process. With a damaged manifest, only a snapshot saves the rows.
+  // A read of the damaged block would close the replica. With a damaged manifest, only a snapshot saves the rows.
   if (state_.get_store().has_damaged_tables()) {
     return call.send_error({ErrorCode::kBusy, "the rows of the leader are damaged"});
   }

@@ -73,8 +73,12 @@ class Replica {
   bool has_unconfirmed_writes() const { return !unconfirmed_writes_.empty(); }
   // The size of the entries in the log whose rows are not flushed yet.
   uint64_t count_pending_row_bytes() const;
-  // Returns what a new Replica with the same rows continues from, or nullopt while they are flushed or replaced.
-  std::optional<RaftNode::DurableState> export_log() const;
+  // Returns what a new Replica with the same rows continues from.
+  RaftNode::DurableState export_log() const;
+  // Whether a flush or a replacement of the rows is running.
+  bool is_writing_rows() const { return store_lock_.get_used_count() > 0; }
+  // The host must then pass no further event, and destroy the replica.
+  bool has_read_failure() const { return state_.get_store().get_read_failure().get_error().has_value(); }
   RowOverlay read_unapplied_writes() const;
   bool has_diverged() const { return node_.has_diverged(); }
   // Whether the rows, with no known damage, include an entry of the current leader.
@@ -105,6 +109,7 @@ class Replica {
   bool is_backlogged() const;
 
   bool is_checkpoint_due(Instant now, const DiskCondition& disk) const;
+  Task<> end_term_after_read_failure();
   Task<> write_checkpoint();
   Task<> catch_up_by_snapshot(ServerId source);
   Task<Status> install_snapshot(DownloadedSnapshot snapshot);
@@ -150,6 +155,7 @@ class Replica {
   int snapshot_failure_count_ = 0;
 
   std::optional<ServiceState> service_state_;
+  TaskScope read_failure_task_;
   TaskScope checkpoint_task_;
   TaskScope snapshot_task_;
   TaskScope blob_tasks_;

@@ -111,11 +111,18 @@ class LocalReplicaHost final : public ReplicaHost {
  private:
   enum class Cleanup : uint8_t { kNone, kRows, kEverything };
 
+  // What a replica has left after a failed read of its rows.
+  struct UnreadableState {
+    std::shared_ptr<KeyValueStore> store;
+    RaftNode::DurableState log;
+  };
+
   // A replica, or the work that remains to open or remove it.
   struct Slot {
     std::optional<ReplicaContext> context;  // With the runtime of the shard's partition.
     std::unique_ptr<Replica> replica;
     std::optional<StateMachine> suspended_rows;  // Instead of `replica`. SharedLog then has the log.
+    std::optional<UnreadableState> unreadable_state;
     std::weak_ptr<KeyValueStore> store;
     GroupPlacement placement;
     StartMode mode = StartMode::kRecover;
@@ -133,6 +140,9 @@ class LocalReplicaHost final : public ReplicaHost {
   Replica* find_replica(ShardId shard) const;
   void run_replica(ShardId shard, StateMachine state);
   bool suspend_replica(ShardId shard);
+  Status close_unreadable_replica(ShardId shard);
+  Task<Status> release_unreadable_state(ShardId shard);
+  void report_fatal_error(const Error& error);
   Task<Result<StateMachine>> open_state(ShardId shard);
   Task<Result<std::unique_ptr<SharedLog>>> open_expected_log();
   Task<Status> open_log();
@@ -250,8 +260,7 @@ Task<Status> LocalReplicaHost::recover_from_disk() {
                                      [this](const Error& error) {
                                        count_event<"replication.log_failed">();
                                        stop_replicas();
-                                       timer_.start(
-                                           0s, [handler = context_.handlers.on_fatal_error, error] { handler(error); });
+                                       report_fatal_error(error);
                                      }});
   for (auto& [shard, state] : states) run_replica(shard, std::move(state));
   for (auto& [shard, slot] : slots_) {
@@ -277,12 +286,47 @@ void LocalReplicaHost::run_replica(ShardId shard, StateMachine state) {
 bool LocalReplicaHost::suspend_replica(ShardId shard) {
   Slot& slot = slots_.at(shard);
   if (!slot.replica) return true;
-  std::optional<RaftNode::DurableState> log = slot.replica->export_log();
-  if (!log) return false;
-  log_->return_state(shard, std::move(*log));
+  if (slot.replica->is_writing_rows() || slot.replica->has_read_failure()) return false;
+  log_->return_state(shard, slot.replica->export_log());
   slot.suspended_rows = slot.replica->get_state();
   slot.replica.reset();
   return true;
+}
+
+// Closes the replica if a read of its rows has failed. It then opens as after a restart. Fails if that read has
+// interrupted a task that does not belong to the replica, and so would never end.
+Status LocalReplicaHost::close_unreadable_replica(ShardId shard) {
+  Slot& slot = slots_.at(shard);
+  const std::shared_ptr<KeyValueStore> store = slot.store.lock();
+  if (store == nullptr || !store->get_read_failure().get_error()) return {};
+  const ReadFailure& failure = store->get_read_failure();
+  if (slot.replica) {
+    spdlog::error("shard {}: closing the replica: {}", shard, describe_error(*failure.get_error()));
+    count_event<"replication.corrupt_rows_detected">();
+    slot.unreadable_state = {store, slot.replica->export_log()};
+    slot.replica.reset();
+    slot.mode = StartMode::kRecover;
+    start_reconciling(shard);
+  }
+  if (failure.has_interrupted_tasks() || slot.suspended_rows) return Failure(*failure.get_error());
+  return {};
+}
+
+// The log in memory lacks the applied entries, so it may replace the records on disk only after a flush.
+Task<Status> LocalReplicaHost::release_unreadable_state(ShardId shard) {
+  Slot& slot = slots_.at(shard);
+  if (slot.cleanup == Cleanup::kNone) {
+    HLFS_CO_TRY(co_await slot.unreadable_state->store->flush());
+    co_await log_->get_file().wait_until_durable(log_->get_file().get_last_sequence());
+    log_->return_state(shard, std::move(slot.unreadable_state->log));
+  }
+  slot.unreadable_state.reset();
+  co_return Status{};
+}
+
+// This also ends the ticks.
+void LocalReplicaHost::report_fatal_error(const Error& error) {
+  timer_.start(0s, [handler = context_.handlers.on_fatal_error, error] { handler(error); });
 }
 
 Task<> LocalReplicaHost::suspend_replicas() {
@@ -371,6 +415,8 @@ bool LocalReplicaHost::knows_leader() const {
 }
 
 Task<Status> LocalReplicaHost::open_replica(ShardId shard) {
+  // A check may still pin the rows of a replica that was closed.
+  while (!slots_.at(shard).store.expired()) co_await sleep_for(context_.runtime, kRetryDelay);
   Result<StateMachine> state = co_await open_state(shard);
   Slot& slot = slots_.at(shard);
   const auto is_peer = [this](ServerId member) { return member != context_.self; };
@@ -508,6 +554,12 @@ Task<> LocalReplicaHost::reconcile_slot(ShardId shard) {
   Slot& slot = slots_.at(shard);
   Instant verification_time = context_.runtime.get_time() + kVerificationDelay;
   while (slot.cleanup != Cleanup::kNone || (!slot.replica && !slot.suspended_rows)) {
+    if (slot.unreadable_state) {
+      // A restart replays the records instead.
+      if (const Status status = co_await release_unreadable_state(shard); !status)
+        co_return report_fatal_error(status.error());
+      continue;
+    }
     if (slot.cleanup == Cleanup::kNone && !slot.should_exist) {
       if (co_await remove_former_replica(shard)) break;
       continue;
@@ -606,10 +658,11 @@ void LocalReplicaHost::tick() {
   log_->get_file().set_space_low(disk.is_reserve_low);
   write_log_if_idle();
   for (auto& [shard, slot] : slots_) {
+    if (const Status status = close_unreadable_replica(shard); !status) return report_fatal_error(status.error());
     if (!slot.replica) continue;
     slot.replica->set_slow(is_slow_);
     slot.replica->set_avoids_leadership(avoids_leadership_);
-    slot.replica->tick(disk);
+    if (!run_interruptible([&replica = *slot.replica, &disk] { replica.tick(disk); })) continue;
     if (!std::exchange(slot.had_damaged_rows, slot.replica->has_damaged_rows()) && slot.had_damaged_rows) {
       count_event<"replication.corrupt_rows_detected">();
     }
@@ -686,7 +739,9 @@ Status LocalReplicaHost::discard_replica(ShardId shard) {
 
 Replica* LocalReplicaHost::find_replica(ShardId shard) const {
   const auto found = slots_.find(shard);
-  return found == slots_.end() || found->second.cleanup != Cleanup::kNone ? nullptr : found->second.replica.get();
+  if (found == slots_.end() || found->second.cleanup != Cleanup::kNone) return nullptr;
+  Replica* replica = found->second.replica.get();
+  return replica != nullptr && replica->has_read_failure() ? nullptr : replica;
 }
 
 bool LocalReplicaHost::force_recovery(ShardId shard, const std::vector<ServerId>& lost_servers) {

@@ -22,9 +22,11 @@ class StoreSnapshot final : public KeyValueReader {
   StoreSnapshot(std::shared_ptr<StoreGeneration> generation, const KeyValueReader& database, RowLayers layers)
       : generation_(std::move(generation)), database_(database.create_snapshot()), layers_(std::move(layers)) {}
 
-  std::optional<std::string> get(std::string_view key) const override { return layers_.get_row(*database_, key); }
+  std::optional<std::string> get(std::string_view key) const override {
+    return generation_->get_read_failure().guard_read([&] { return layers_.get_row(*database_, key); });
+  }
   void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) const override {
-    layers_.scan_rows(*database_, begin, end, visitor);
+    generation_->get_read_failure().guard_read([&] { layers_.scan_rows(*database_, begin, end, visitor); });
   }
   std::unique_ptr<KeyValueReader> create_snapshot() const override {
     return std::make_unique<StoreSnapshot>(generation_, *database_, layers_);
@@ -50,11 +52,11 @@ class BufferedStore final : public KeyValueStore {
   }
 
   std::optional<std::string> get(std::string_view key) const override {
-    return layers_.get_row(generation_->get_database(), key);
+    return read_failure_->guard_read([&] { return layers_.get_row(generation_->get_database(), key); });
   }
   void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) const override {
     if (begin.empty() || begin.size() > QueueHeads::kMaximumPrefixBytes) {
-      layers_.scan_rows(generation_->get_database(), begin, end, visitor);
+      scan_layers(begin, end, visitor);
       return;
     }
     bool is_empty = true;
@@ -62,7 +64,7 @@ class BufferedStore final : public KeyValueStore {
       if (std::exchange(is_empty, false)) queue_heads_.advance_head(begin, key);
       return visitor(key, value);
     };
-    layers_.scan_rows(generation_->get_database(), queue_heads_.get_head(begin), end, std::ref(visit_row));
+    scan_layers(queue_heads_.get_head(begin), end, std::ref(visit_row));
     if (is_empty) queue_heads_.advance_head(begin, end);
   }
   std::unique_ptr<KeyValueReader> create_snapshot() const override {
@@ -104,6 +106,7 @@ class BufferedStore final : public KeyValueStore {
   std::optional<Error> get_damage() const override { return generation_->get_database().get_damage(); }
   bool has_damaged_tables() const override { return generation_->get_database().has_damaged_tables(); }
   void clear_damage() override { generation_->clear_damage(); }
+  ReadFailure& get_read_failure() const override { return *read_failure_; }
 
   Task<Result<std::unique_ptr<KeyValueLoader>>> begin_replacement() override {
     HLFS_CO_TRY_ASSIGN(auto generation, co_await StoreGeneration::create(disk_, directory_, ++last_generation_number_));
@@ -136,6 +139,10 @@ class BufferedStore final : public KeyValueStore {
     operations_.push_back({std::move(task)});
     work_available_.notify_all();
     return operations_.back().result.take_value();
+  }
+
+  void scan_layers(std::string_view begin, std::string_view end, const RowVisitor& visitor) const {
+    read_failure_->guard_read([&] { layers_.scan_rows(generation_->get_database(), begin, end, visitor); });
   }
 
   bool needs_write_out() const {
@@ -191,7 +198,7 @@ class BufferedStore final : public KeyValueStore {
   }
 
   Task<Status> switch_generation(std::shared_ptr<StoreGeneration> generation, LogIndex applied_index) {
-    StoreGeneration::Content content = co_await generation->load_content(options_.resident_table_bytes);
+    HLFS_CO_TRY_ASSIGN(auto content, co_await generation->load_content(options_.resident_table_bytes));
     HLFS_CO_TRY(co_await generation->write_buffer({}, applied_index, content.tables));
     HLFS_CO_TRY(co_await generation->flush_database());
     is_generation_current_ = false;
@@ -204,6 +211,7 @@ class BufferedStore final : public KeyValueStore {
 
   void adopt_generation(std::shared_ptr<StoreGeneration> generation, StoreGeneration::Content content) {
     generation_ = std::move(generation);
+    generation_->set_read_failure(read_failure_);
     is_generation_current_ = true;
     layers_ = {.tables = std::move(content.tables)};
     frozen_index_.reset();
@@ -214,6 +222,7 @@ class BufferedStore final : public KeyValueStore {
   Disk& disk_;
   const std::string directory_;
   const KeyValueOptions options_;
+  const std::shared_ptr<ReadFailure> read_failure_ = std::make_shared<ReadFailure>();
   uint64_t last_generation_number_;
   std::shared_ptr<StoreGeneration> generation_;
   bool is_generation_current_ = true;  // False after a failed switch, which may have changed the file "current".
@@ -234,7 +243,7 @@ class BufferedStore final : public KeyValueStore {
 Task<Result<std::unique_ptr<KeyValueStore>>> KeyValueStore::open(Runtime& runtime, Disk& disk, std::string directory,
                                                                  KeyValueOptions options) {
   HLFS_CO_TRY_ASSIGN(auto generation, co_await StoreGeneration::open_current(disk, directory));
-  StoreGeneration::Content content = co_await generation->load_content(options.resident_table_bytes);
+  HLFS_CO_TRY_ASSIGN(auto content, co_await generation->load_content(options.resident_table_bytes));
   co_return std::make_unique<BufferedStore>(runtime, disk, std::move(directory), options, std::move(generation),
                                             std::move(content));
 }

@@ -14,6 +14,7 @@
 #include "runtime/task.h"
 #include "storage/disk.h"
 #include "storage/key_value_reader.h"
+#include "storage/read_failure.h"
 
 namespace hlfs {
 
@@ -71,6 +72,8 @@ class KeyValueStore : public KeyValueReader {
   virtual std::optional<Error> get_damage() const = 0;
   virtual bool has_damaged_tables() const = 0;
   virtual void clear_damage() = 0;
+  // Also covers the reads of its snapshots.
+  virtual ReadFailure& get_read_failure() const = 0;
 
   // The store keeps its content, and stays usable, until the loader commits.
   virtual Task<Result<std::unique_ptr<KeyValueLoader>>> begin_replacement() = 0;

@@ -99,10 +99,14 @@ StoreGeneration::~StoreGeneration() {
                    });
 }
 
-Task<StoreGeneration::Content> StoreGeneration::load_content(size_t resident_table_bytes) {
-  return run_job([resident_table_bytes](State& state, FileSystem&) {
-    return Content{std::make_shared<TableCache>(*state.database, resident_table_bytes),
-                   parse_fixed<LogIndex>(state.database->get(kAppliedIndexKey).value_or("")).value_or(0)};
+Task<Result<StoreGeneration::Content>> StoreGeneration::load_content(size_t resident_table_bytes) {
+  return run_job([resident_table_bytes](State& state, FileSystem&) -> Result<Content> {
+    try {
+      return Content{std::make_shared<TableCache>(*state.database, resident_table_bytes),
+                     parse_fixed<LogIndex>(state.database->get(kAppliedIndexKey).value_or("")).value_or(0)};
+    } catch (const RowReadError& failure) {
+      return Failure(failure.error);
+    }
   });
 }
 

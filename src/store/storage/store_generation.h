@@ -34,9 +34,12 @@ class StoreGeneration {
 
   uint64_t get_number() const { return state_->number; }
   const Database& get_database() const { return *state_->database; }
+  // That of the store, once this generation has become its content.
+  void set_read_failure(std::shared_ptr<ReadFailure> read_failure) { read_failure_ = std::move(read_failure); }
+  ReadFailure& get_read_failure() const { return *read_failure_; }
   void set_obsolete(bool is_obsolete) { is_obsolete_ = is_obsolete; }
 
-  Task<Content> load_content(size_t resident_table_bytes);
+  Task<Result<Content>> load_content(size_t resident_table_bytes);
   Task<Status> write_rows(std::vector<Row> rows);
   // Writes `buffer` and `applied_index` atomically, and returns the successor of `tables`.
   Task<Result<std::shared_ptr<const TableCache>>> write_buffer(WriteBuffer buffer, LogIndex applied_index,
@@ -73,6 +76,7 @@ class StoreGeneration {
 
   Disk& disk_;
   std::shared_ptr<State> state_;
+  std::shared_ptr<ReadFailure> read_failure_;
   bool is_obsolete_ = false;
 };
 

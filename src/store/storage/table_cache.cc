@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/event_counter.h"
+#include "storage/read_failure.h"
 
 namespace hlfs {
 namespace {
@@ -109,10 +110,15 @@ void TableCache::record_changes(const KeyValueReader& database, std::span<const 
   for (auto& [table_id, table] : tables_) {
     if (table.is_resident && table.rows.get_memory_bytes() > resident_table_bytes_) {
       count_event<"store.table_evicted">();
-      table = load_table(database, table_id);
     } else if (!table.is_resident && table.deletions_until_reload <= 0) {
       count_event<"store.table_reloaded">();
+    } else {
+      continue;
+    }
+    try {
       table = load_table(database, table_id);
+    } catch (const RowReadError&) {  // The database reports the damage, and the store must remain able to flush.
+      table = {.is_resident = false, .deletions_until_reload = INT64_MAX};
     }
   }
 }

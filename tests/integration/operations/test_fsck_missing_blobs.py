@@ -1,11 +1,10 @@
 """`fsck --verify-content` finds a blob file of a running server missing."""
 import time
 
-from known_issues import expect_failure
 from local_cluster import wait_until
 
 
-def test_verification_repairs_or_reports_a_lost_copy(start_cluster):
+def test_verification_repairs_a_lost_copy(start_cluster):
     def list_blob_files():
         return list(cluster.get_data_directory(2).glob("replicas/*/blobs/??/*"))
 
@@ -17,7 +16,4 @@ def test_verification_repairs_or_reports_a_lost_copy(start_cluster):
     for path in list_blob_files():
         path.unlink()
     cluster.run("fsck", "--verify-content")
-    time.sleep(10)
-    may_stop_peer = cluster.run("server", "ok-to-stop", 1, check=False).returncode == 0
-    with expect_failure("fsck-leaves-missing-blobs", is_intermittent=True):
-        assert list_blob_files() or not may_stop_peer
+    wait_until(list_blob_files)

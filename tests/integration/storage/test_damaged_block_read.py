@@ -2,7 +2,6 @@
 import pytest
 
 from availability_support import list_failed_paths
-from known_issues import expect_failure
 from test_damaged_state import find_largest_table_file, flip_bit, write_flushed_files
 
 
@@ -13,7 +12,8 @@ def test_read_of_a_damaged_block_stops_no_server(start_cluster):
     cluster.kill_server(0)
     flip_bit(find_largest_table_file(cluster, 0), 0.5)
     process = cluster.start_server(0)
-    with expect_failure("damaged-block-ends-server", is_intermittent=True):
-        cluster.run("status", "--wait", 15, check=False)  # Server 0 regains the leadership of shard 0.
-        failed_paths = list_failed_paths(cluster, contents, lambda client, path: client.read_bytes(path))
-        assert (process.poll(), failed_paths) == (None, [])
+    cluster.run("status", "--wait", 15, check=False)  # Server 0 regains the leadership of shard 0.
+    failed_paths = list_failed_paths(cluster, contents, lambda client, path: client.read_bytes(path))
+    assert (process.poll(), failed_paths) == (None, [])
+    cluster.wait_until_healthy()
+    assert process.poll() is None

@@ -96,13 +96,12 @@ def test_single_server_continues_after_a_temporary_read_error(start_cluster):
     flip_bit(path, 0.5)
     process = cluster.start_server(0)
 
-    def read_files_and_check_exit():
+    def read_files_and_check_marker():
         with contextlib.suppress(OSError), hlfs.Client(cluster.client_config, timeout=3) as client:
             assert all(client.read_bytes(name) == content for name, content in contents.items())
-        return process.poll() is not None
+        return (path.parent / "CORRUPT").exists()
 
-    wait_until(read_files_and_check_exit)
-    process = cluster.start_server(0)
+    wait_until(read_files_and_check_marker)
     wait_until(lambda: "cannot verify the rows" in read_log(cluster, 0))
     assert (path.parent / "CORRUPT").exists()
     flip_bit(path, 0.5)

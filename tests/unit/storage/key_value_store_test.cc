@@ -230,24 +230,32 @@ void corrupt_table_files(const std::filesystem::path& directory) {
   }
 }
 
-void read_corrupt_store(PosixMachine& machine) {
-  auto store = open_store(machine).value();
-  for (int index = 0; index < 1000; ++index) put_row(*store, fmt::format("row{}", index), generate_bytes(index, 1000));
-  std::ignore = machine.run_task(store->flush());
-  corrupt_table_files(machine.directory);
-  scan_rows(*store);
+Task<> scan_and_count(const KeyValueStore& store, int& finished_count) {
+  scan_rows(store);
+  ++finished_count;
+  co_return;
 }
 
-TEST(RocksDbStoreDeathTest, CorruptBlockEndsProcessAndFailsNextOpen) {
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
-  // The child process executes this test again, and finds the parent's directory in its environment.
+TEST(RocksDbStoreTest, CorruptBlockInterruptsItsReaderAndFailsNextOpen) {
   PosixMachine machine;
-  setenv("HLFS_TEST_DIRECTORY", machine.directory.c_str(), /*overwrite=*/0);
-  machine.close_disk();
-  std::filesystem::remove(std::exchange(machine.directory, getenv("HLFS_TEST_DIRECTORY")));
-  EXPECT_EXIT((machine.restart(), read_corrupt_store(machine)), testing::ExitedWithCode(1), "");
-  unsetenv("HLFS_TEST_DIRECTORY");
+  ASSERT_OK_AND_ASSIGN(auto store, open_store(machine));
+  for (int index = 0; index < 1000; ++index) put_row(*store, fmt::format("row{}", index), generate_bytes(index, 1000));
+  ASSERT_OK(machine.run_task(store->flush()));
+  corrupt_table_files(machine.directory);
+  EXPECT_THROW(scan_rows(*store->create_snapshot()), Interruption);
+  EXPECT_EQ(store->get_read_failure().get_error().value().code, ErrorCode::kCorruption);
 
+  int finished_count = 0;
+  TaskScope tasks;
+  tasks.spawn(scan_and_count(*store, finished_count));
+  EXPECT_EQ(finished_count, 0);
+  EXPECT_TRUE(store->get_read_failure().has_interrupted_tasks());
+  tasks.cancel_all();
+  EXPECT_FALSE(store->get_read_failure().has_interrupted_tasks());
+
+  put_row(*store, "row", "value");
+  EXPECT_OK(machine.run_task(store->flush()));
+  store.reset();
   machine.restart();
   EXPECT_ERROR(open_store(machine), ErrorCode::kCorruption);
   ASSERT_OK(machine.run_task(quarantine_directory(machine.get_disk(), "replica/rows")));

@@ -2,6 +2,7 @@
 #include <fstream>
 
 #include "disk/rocksdb_database.h"
+#include "storage/read_failure.h"
 #include "unit/storage/test_machine.h"
 
 namespace hlfs {
@@ -66,8 +67,6 @@ TEST(TableDamageTest, FlippedBitsOfAManifestWithSeveralBlocksAreCorruption) {
 }
 
 TEST(TableDamageTest, ScanDoesNotEndSilentlyAtTheDamagedFirstBlockOfAFile) {
-  // After a plain fork(), the child would wait forever for a mutex that a background thread of RocksDB held.
-  GTEST_FLAG_SET(death_test_style, "threadsafe");
   const PosixMachine machine;
   const std::filesystem::path directory = machine.directory / "database";
   std::filesystem::create_directory(directory);
@@ -83,8 +82,7 @@ TEST(TableDamageTest, ScanDoesNotEndSilentlyAtTheDamagedFirstBlockOfAFile) {
   database.reset();
   flip_bit(directory / names.at(1), 5, 0);
   ASSERT_OK_AND_ASSIGN(database, open_rocksdb_database(directory, /*may_create=*/false));
-  EXPECT_EXIT(database->scan("a", "z", [](std::string_view, std::string_view) { return true; }),
-              testing::ExitedWithCode(EXIT_FAILURE), "");
+  EXPECT_THROW(database->scan("a", "z", [](std::string_view, std::string_view) { return true; }), RowReadError);
 }
 
 TEST(TableDamageTest, EmptyFileIsCorruption) {
