@@ -16,4 +16,7 @@ write, so one that declines the leadership, as all do after 4.5 s of a hung disk
 **Cost.** A failover takes 450 ms longer if only replicas that decline the leadership can win. A disk that hangs less than 4.5 s before the leader fails can still cost an idle
 group one election.
 
+**Also found.** In 2 of 3 runs of the integration test, the server's event loop itself waited in `io_submit`: ext4 updates the file's times through its journal despite `RWF_NOWAIT`. The server
+then looks paused, which delays no election, and the status says `SERVER_DOWN`. The test accepts that state too.
+
 **Test.** `RaftElectionTest.FollowerWithHungDiskDelaysNoFailover` and `CandidateWhoseTermIsNotDurableCampaignsOnce`; `test_hung_disks.py::test_failover_beside_a_hung_follower_is_quick`.

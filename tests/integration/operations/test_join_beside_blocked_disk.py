@@ -1,5 +1,4 @@
 """A member that answers status requests, but cannot write to its data directory, blocks no join or removal."""
-import json
 import subprocess
 
 import pytest
@@ -73,8 +72,4 @@ def test_join_finishes_beside_blocked_member(tmp_path, fault):
     with SeparateServers(tmp_path, 4) as cluster:
         create_cluster_with_blocked_disk(cluster, fault)
         assert start_join(cluster).wait(180) == 0
-        status = json.loads(cluster.run("status", "--json", check=False).stdout)
-        holders = [sorted(shard["blob_holders"]) for shard in status["shards"]
-                   if shard["id"] in status["servers"][3]["shards"]]
-        assert holders == [[0, 1, 3]] * 4
         assert cluster.run("get", "/file", "-").stdout == CONTENT

@@ -30,6 +30,31 @@ TEST(DegradedServerTest, ContentIsVerifiedWithoutALeaderOfTheMapGroup) {
   EXPECT_EQ(report.file_count, 10);
 }
 
+TEST(DegradedServerTest, JoinBesideAHungDiskCreatesItsShardsOnWorkingServers) {
+  for (const size_t server_count : {3, 5}) {
+    SCOPED_TRACE(server_count);
+    SimulatedCluster cluster({.server_count = server_count});
+    write_files(cluster, 10, 100'000);
+    for (const size_t hung_index : {1, 2}) {
+      cluster.get_server(hung_index).get_drive().get_options().is_hung = true;
+      ASSERT_OK(cluster.run_task(cluster.add_servers(1)));
+      const ClusterMapHandle map = cluster.fetch_map().value();
+      const proto::ShardRecord& shard = *map->shards().rbegin();
+      EXPECT_FALSE(shard.needs_bootstrap());
+      const proto::ReplicaStatus status = cluster.get_server(map->servers_size() - 1)
+                                              .find_server()
+                                              ->find_replica_host()
+                                              ->get_status(ShardId{shard.id()})
+                                              .value();
+      EXPECT_GE(status.voters_size(), 3);
+      EXPECT_THAT(status.voters(), testing::Not(testing::Contains(hung_index)));
+      cluster.get_server(hung_index).get_drive().get_options().is_hung = false;
+      ASSERT_OK(cluster.check_convergence());
+    }
+    EXPECT_OK(cluster.check_final_state());
+  }
+}
+
 TEST(DegradedServerTest, ReturnedServerGetsItsShardOnlyOnceThatFits) {
   SimulatedCluster cluster({.server_count = 5});
   write_files(cluster, 100, 1 << 20);
