@@ -318,6 +318,8 @@ bool BlobUploader::may_finish_early(const UploadProgress& progress) {
   size_t limit_bytes = context_.options.maximum_late_transfer_bytes;
   if (context_.totals->late_transfer_bytes >= kFullBacklogsPerServer * limit_bytes) limit_bytes = 1;
   for (const auto& [server, outcome] : progress.outcomes) {
+    // The three copies limit the rate then, and that holder gets no further upload while it has a backlog.
+    if (has_substitutes() && node_.has_stalled_upload(server)) continue;
     if (!outcome && backlogs_[server].byte_count >= limit_bytes) return false;
   }
   const Instant now = context_.runtime.get_time();

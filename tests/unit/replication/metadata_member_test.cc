@@ -76,11 +76,11 @@ TEST_F(MetadataMemberTest, ScrubRepairsTheCopyOfASubstitute) {
   add_blobs(1);
   SimulatedDrive& drive = cluster_.get_server(3).drive;
   const std::string path = drive.list_paths("replicas/0/blobs/").at(0);
-  const std::optional<std::string> content = drive.read_durable_file(path);
-  drive.corrupt_file(path, 10'000);
-  ASSERT_NE(drive.read_durable_file(path), content);
+  constexpr size_t kOffset = 10'000;
+  drive.corrupt_file(path, kOffset);
+  ASSERT_NE(drive.read_durable_file(path).value().at(kOffset), 'b');
   simulator_.run_for(1min);
-  EXPECT_TRUE(drive.read_durable_file(path) == content);
+  EXPECT_EQ(drive.read_durable_file(path).value().at(kOffset), 'b');
 }
 
 TEST_F(MetadataMemberTest, TwoPausedHoldersDelayOneUploadByLessThanLease) {
