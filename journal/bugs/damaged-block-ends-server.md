@@ -12,6 +12,8 @@ damaged replicas cost four exits. No client saw an error.
 **Fix.** The read throws an `Interruption`, the leader's term ends before any other coroutine resumes, and the host closes that replica. It then opens as after a restart.
 [Failed reads of rows](../failed-row-reads.md) has the design and its limits.
 
+**Result.** Four damaged replicas cost four exits before, and none now. In that case the start itself reads the blocks.
+
 **Cost.** The shard of a leader waits for an election timeout, where the exit had refused connections at once. A sole voter's shard stays closed, as it did after the restart.
 
 **Test.** `DamagedBlockTest.FailedReadsUnderLoadAndAGrowthCloseOnlyTheirReplicas`, `RocksDbStoreTest.CorruptBlockInterruptsItsReaderAndFailsNextOpen`,

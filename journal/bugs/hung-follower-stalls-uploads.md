@@ -16,7 +16,7 @@ leader starts substitutes at once. It starts none on a server that has a stalled
 **Rejected, without a build.** A deadline for each transfer at the leader: it cannot tell a slow link from a hung disk, further copies make a slow link slower,
 and every upload would still wait 1 s. `declines_leadership` follows only after 4.5 s, and not for a blob disk or a slow disk.
 
-**Result.** In the first form, the longest of 160 writes took 1.1 s.
+**Result.** In the first form, the longest of 160 writes took 1.1 s. With a hung blob disk the longest of 80 took 1.0 s, and 1.1 s with one that needs 0.4 s for each request.
 
 **Cost.** While a disk's queue exceeds 1 s, the blobs of that server's shards get a fourth copy for a time.
 

@@ -108,7 +108,7 @@ def test_killed_server_starts_while_a_blob_disk_hangs(start_cluster, tmp_path):
         wait_until(lambda: "has not responded" in get_disk_failures(cluster))
         killed_process.kill()
         # The kernel releases the lock once every thread that does not wait for the hung disk has ended.
-        wait_until(lambda: subprocess.run(["flock", "--nonblock", cluster.get_data_directory(0), "true"]).returncode == 0)
+        subprocess.run(["flock", cluster.get_data_directory(0), "true"], check=True, timeout=120)
         process = cluster.start_server(0)
         wait_until(lambda: process.poll() is not None or "in use by another server" in get_disk_failures(cluster))
         assert (process.poll(), killed_process.poll()) == (None, None)
