@@ -51,7 +51,8 @@ TEST(DegradedServerTest, JoinBesideAHungDiskCreatesItsShardsOnWorkingServers) {
       cluster.get_server(hung_index).get_drive().get_options().is_hung = false;
       ASSERT_OK(cluster.check_convergence());
     }
-    EXPECT_OK(cluster.check_final_state());
+    ASSERT_OK_AND_ASSIGN(const FsckReport report, cluster.run_fsck(/*verify_content=*/true));
+    EXPECT_EQ(report.file_count, 10);
   }
 }
 
