@@ -304,8 +304,8 @@ class ClusterCheck {
         return missing_indexes.contains(server) && missing_indexes.at(server).contains(index);
       };
       const CopyCount count = count_copies(shard.replicas, std::ssize(shard.blob_holders), [&](const Replica& replica) {
-        if (replica.snapshot) return is_missing_on(replica.server) ? CopyState::kAbsent : CopyState::kVerified;
-        return contains_id(shard.members, replica.server) ? CopyState::kUnverified : CopyState::kAbsent;
+        if (!replica.snapshot) return CopyState::kUnverified;  // Also a learner may have been a blob holder.
+        return is_missing_on(replica.server) ? CopyState::kAbsent : CopyState::kVerified;
       });
       const proto::BlobId& id = request.blobs(index).id();
       if (!count.may_have_majority()) {
@@ -313,8 +313,10 @@ class ClusterCheck {
                               shard.id, id.term(), id.sequence(), count.verified_count, shard.blob_holders.size(),
                               servers.size());
       } else if (count.verified_count == 0) {
-        std::vector<uint32_t> silent_servers = shard.members;
-        std::erase_if(silent_servers, [&](uint32_t server) { return missing_indexes.contains(server); });
+        std::vector<uint32_t> silent_servers;
+        for (const Replica& replica : shard.replicas) {
+          if (!replica.snapshot) silent_servers.push_back(replica.server);
+        }
         co_return make_error(ErrorCode::kUnreachable, "only servers {} may have blob {}.{} of shard {}; start them",
                              fmt::join(silent_servers, ", "), id.term(), id.sequence(), shard.id);
       } else if (std::ranges::any_of(shard.blob_holders, is_missing_on)) {
