@@ -19,6 +19,7 @@ struct UploadProgress {
   Notifier changed;
   Buffer content;
   Instant start_time;
+  Instant retry_time;  // When failed transfers are next repeated, if the upload still lacks copies.
   std::optional<Instant> quorum_time;
   std::set<ServerId> late_followers;
   std::optional<LogIndex> entry_index;  // Of the first entry that adds the blob.
@@ -249,6 +250,14 @@ int64_t BlobUploader::start_substitute_transfers(const proto::BlobReference& blo
   };
   if (count_expected_copies() >= kBlobCopyCount) return kBlobCopyCount;
   const Instant now = context_.runtime.get_time();
+  if (now >= progress->retry_time) {
+    // A peer that was restarting may now be the only one that can replace a substitute with a hung disk.
+    progress->retry_time = now + context_.options.upload_straggler_timeout;
+    std::erase_if(progress->outcomes, [&](const auto& outcome) {
+      const ServerId peer = outcome.first;
+      return !progress->may_be_stored(peer) && progress->may_have_space(peer) && node_.accepts_uploads(peer, now);
+    });
+  }
   std::vector<ServerId> peers = node_.list_peers();
   std::ranges::sort(peers, {}, [&](ServerId peer) {
     return std::tuple(!node_.accepts_uploads(peer, now), node_.is_metadata_member(peer), peer);
@@ -273,6 +282,7 @@ Task<Status> BlobUploader::replicate_blob(proto::BlobReference blob, Buffer cont
   const std::shared_ptr<UploadProgress> progress = registered_uploads_->at(blob.id().sequence());
   progress->content = std::move(content);
   progress->start_time = context_.runtime.get_time();
+  progress->retry_time = progress->start_time + context_.options.upload_straggler_timeout;
   start_transfers(blob, is_move);
 
   while (true) {
