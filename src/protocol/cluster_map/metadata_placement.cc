@@ -1,7 +1,9 @@
 #include "cluster_map/metadata_placement.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
+#include <numeric>
 #include <optional>
 #include <set>
 #include <string>
@@ -17,6 +19,10 @@ constexpr size_t kMetadataMemberCount = kDefaultVoterCount - kReplicaCount;
 constexpr size_t kMaximumVotersPerDomain = kDefaultVoterCount / 2;
 // Without this limit, the only server of a small domain would be a member of every group.
 constexpr double kMaximumShareRatio = 1.5;
+// If the domains other than the four largest have this part of the weight, they take a fifth of the voters, so that
+// each group has five domains. That needs a ratio of up to 3.5.
+constexpr double kMinimumFifthDomainWeightFraction = 0.1;
+constexpr double kFiveDomainShareRatio = 4;
 // The load of a group without files, in GiB. A power of 2 sums exactly.
 constexpr double kNominalLoad = 1.0 / 1024;
 
@@ -36,6 +42,7 @@ class MetadataPlanner {
       if (is_usable(server)) usable_domains.insert(hosts_.back().domain);
     }
     domain_count_ = usable_domains.size();
+    if (has_fifth_domain_capacity()) maximum_share_ratio_ = kFiveDomainShareRatio;
     for (const proto::ShardRecord* record : list_groups(map)) {
       for (const uint32_t id : record->metadata_members()) hosts_[id].load += get_load(*record);
     }
@@ -87,9 +94,18 @@ class MetadataPlanner {
     return hosts_[get_shard_server(record)].weight;
   }
 
+  bool has_fifth_domain_capacity() const {
+    if (domain_count_ < kDefaultVoterCount) return false;
+    std::vector<double> weights(hosts_.size());  // By domain.
+    for (const Host& host : hosts_) weights[host.domain] += host.is_usable ? host.weight : 0;
+    std::ranges::sort(weights, std::greater());
+    return std::accumulate(weights.begin() + kDefaultVoterCount - 1, weights.end(), 0.0) >=
+           kMinimumFifthDomainWeightFraction * std::accumulate(weights.begin(), weights.end(), 0.0);
+  }
+
   bool is_overloaded(uint32_t id) const {
     return hosts_[id].load >=
-           kMaximumShareRatio * kMetadataMemberCount * get_shards_per_server(map_) * hosts_[id].weight;
+           maximum_share_ratio_ * kMetadataMemberCount * get_shards_per_server(map_) * hosts_[id].weight;
   }
 
   size_t count_conflicts(const PlannedGroup& group, uint32_t id) const {
@@ -142,6 +158,7 @@ class MetadataPlanner {
   SpaceBudget& budget_;
   std::vector<Host> hosts_;
   size_t domain_count_ = 0;  // With a usable server.
+  double maximum_share_ratio_ = kMaximumShareRatio;
 };
 
 }  // namespace

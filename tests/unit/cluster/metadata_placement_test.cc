@@ -85,6 +85,13 @@ TEST(MetadataPlacementTest, OnlyServerOfFifthDomainIsNotOverloaded) {
   EXPECT_THAT(count_metadata_replicas(model.map), Each(Le(24)));
 }
 
+TEST(MetadataPlacementTest, UnequalDomainsEachGetOneVoter) {
+  for (const int server_count : {6, 9, 13, 17}) {
+    SCOPED_TRACE(server_count);
+    expect_voters(MapModel(server_count, 5, 8).map, 5, 1);
+  }
+}
+
 TEST(MetadataPlacementTest, FailedServersAreReplacedInBothRoles) {
   MapModel model(7, 7, 8);
   model.downtimes = {{1, 1h}, {4, 1h}};
