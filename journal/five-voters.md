@@ -36,7 +36,7 @@ since three answers to a probe usually reveal the term. The test now has a direc
 
 - **The probe stays.** All answers still confirm a replica, so three voters behave as before, and a healthy group needs no entry and no wait for a lease.
 - **A confirmed replica can vote unconfirmed.** Otherwise a server that reports the longest log after a power loss, and then dies, blocks every election.
-- **One of five voters is not excluded.** Four voters need the same quorums, and a returned learner counts for nothing in a power loss.
+- **One of five voters is not excluded.** Four voters need the same quorums, and a returned learner counts for nothing in a power loss. [Passive voters](passive-voters.md) later replaced this rule.
 - **A learner among four or more voters is not confirmed by a majority of answers.** Its forgotten acknowledgment can still commit its promotion afterwards.
 - **`AppendGate` and late transfers stay.** The plan was to delete them. But groups of three voters need them, and the gate makes a holder's acknowledged
   index prove that it has the blobs, which is all that a substitute needs to know.

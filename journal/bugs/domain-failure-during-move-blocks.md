@@ -1,6 +1,6 @@
 # One failed domain stops shards during a replica move
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -9,6 +9,7 @@ Status: open
 **Cause.** `MetadataPlanner::count_conflicts` ignores leaving members. `RaftNode::plan_configuration` promotes a new metadata member at once, but keeps the
 leaving voters until every holder has all blobs.
 
-**Proposed fix.** Count leaving members in `is_eligible`, or promote a learner only directly before the removal of the voter that it replaces.
+**Fix.** A new voter is promoted only together with the removal of a leaving one, of its own domain if that would have too many. Between the two entries,
+three of the four other voters [are a quorum](../passive-voters.md#replacing-a-voter).
 
 **Test.** `test_failure_domains.py::test_shards_serve_through_a_failed_domain_during_a_replica_move`.

@@ -1,6 +1,6 @@
 # A restart beside a full and a dead voter stops all changes
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -10,7 +10,6 @@ Status: open
 **Cause.** The restarted voter is unconfirmed, so a commit needs four of five voters (`QuorumCounter::has_quorum`), and its confirmation needs a commit. The
 full voter answers heartbeats, so `should_exclude_voter` never counts two absent voters.
 
-**Proposed fix.** That of [the lagging voter](restart-beside-lagging-voter-stops-changes.md). It must also count a voter that cannot write the log of an idle
-shard.
+**Fix.** That of [the lagging voter](restart-beside-lagging-voter-stops-changes.md): the impaired voter only has to answer the probe.
 
 **Test.** `test_restart_beside_impaired_voter.py::test_restart_beside_a_full_voter_stops_no_change`.

@@ -1,6 +1,6 @@
 # A restart beside a rebuild and a dead server blocks shards
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -10,6 +10,6 @@ files are unavailable. If the first stays down instead of rebuilding, all shards
 **Cause.** An empty replica answers heartbeats, so `RaftNode::should_exclude_voter` sees one absent voter and excludes none. The restarted voter gets two
 reports with a log, and `RaftRecovery::may_join_unconfirmed` needs three. The leader loses its quorum, so the rebuild cannot finish.
 
-**Proposed fix.** Count a voter with `QuorumStatus::kUncounted` as down after `exclusion_delay`, and keep it a learner until it has caught up.
+**Fix.** That of [the lagging voter](restart-beside-lagging-voter-stops-changes.md): the impaired voter only has to answer the probe.
 
 **Test.** `test_restart_beside_impaired_voter.py::test_restart_beside_a_rebuild_stops_no_change`.

@@ -1,6 +1,6 @@
 # A shutdown during a replica move drops voters
 
-Status: open
+Status: fixed
 
 **Found by** two tester models.
 
@@ -10,6 +10,6 @@ Status: open
 **Cause.** `RaftNode::should_exclude_voter` waits for `exclusion_delay` only with exactly five voters, and not for a leaving one. That one is excluded at its
 SIGTERM, and then each further member, until two remain.
 
-**Proposed fix.** While the placement has five members, delay each exclusion that leaves fewer than five voters, unless the map marks that server as failed.
+**Fix.** A group with five voters [keeps five](../passive-voters.md). A leaving voter that is down stays until its successor votes.
 
 **Test.** `test_shutdown_exclusions.py::test_six_of_seven_servers_serve_after_a_shutdown_during_a_replica_move`.

@@ -1,6 +1,6 @@
 # After a slow shutdown, one missing server blocks shards
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -10,6 +10,8 @@ Status: open
 **Cause.** `RaftNode::should_exclude_voter` delays exclusions only while there are five voters. After the first two, each stopping member is excluded at once,
 until two remain.
 
-**Proposed fix.** Keep three voters in a group with metadata members, or let a command suspend exclusions before a shutdown.
+**Fix.** A group with five voters [keeps all five](../passive-voters.md), so four of them can always continue. Voters that are down become passive instead of learners.
+
+**Cost.** A shard stops while three of its five voters are down, even if they failed one after the other.
 
 **Test.** `test_shutdown_exclusions.py::test_four_of_five_servers_serve_after_a_slow_shutdown`.

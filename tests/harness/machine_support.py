@@ -1,6 +1,7 @@
 """Servers on separate loopback hosts, which are stopped, emptied and joined one by one."""
 import contextlib
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -8,6 +9,14 @@ import subprocess
 import pytest
 
 from local_cluster import HLFS_BINARY, LocalCluster, import_hlfs, run_hlfs, wait_until
+
+
+def drop_down_voters(cluster, server_id):
+    """Starts a move from five to three voters, and returns once the groups of `server_id` have removed the two voters
+    that are down. Only such a group continues after a third failure."""
+    cluster.run("cluster", "set", "--voters", 3)
+    wait_until(lambda: not re.search("of its [45] voters|changing its voters|no leader",
+                                     cluster.run("server", "ok-to-stop", server_id, check=False).stderr))
 
 
 class Machines(LocalCluster, contextlib.ExitStack):
@@ -61,6 +70,12 @@ class Machines(LocalCluster, contextlib.ExitStack):
         for index in indexes:
             self.processes.pop(index).wait()
         wait_until(are_excluded, description=f"the exclusion of servers {indexes}")
+
+    def exclude_third_machine(self, index):
+        """Leaves two of five voters. Requires that two servers are down."""
+        drop_down_voters(self, index)
+        self.exclude_machines(index)
+        self.run("cluster", "set", "--voters", 5)
 
     def reinstall_machines(self, *indexes):
         for index in indexes:

@@ -162,11 +162,14 @@ Status ReplicaSupervisor::apply_group(const proto::ShardRecord& group) {
 
 GroupPlacement ReplicaSupervisor::get_placement(const proto::ShardRecord& group) const {
   const bool is_alone = group.members_size() == 1 && group.members(0) == id_;
-  std::vector<ServerId> failed_members = list_hosts(group);
-  std::erase_if(failed_members, [map = maps_.get_map()](ServerId id) {
-    const proto::ServerRecord* server = find_server(*map, id);
-    return server == nullptr || !server->is_failed();
-  });
+  std::vector<ServerId> failed_members;
+  std::map<ServerId, std::string> failure_domains;
+  for (const ServerId id : list_hosts(group)) {
+    const proto::ServerRecord* server = find_server(*maps_.get_map(), id);
+    if (server == nullptr) continue;
+    if (server->is_failed()) failed_members.push_back(id);
+    failure_domains[id] = server->failure_domain();
+  }
   return {.members = list_voters(group),
           .metadata_members = std::vector<ServerId>(group.metadata_members().begin(), group.metadata_members().end()),
           .version = group.placement_version(),
@@ -174,7 +177,8 @@ GroupPlacement ReplicaSupervisor::get_placement(const proto::ShardRecord& group)
           .sole_voter_may_grow = is_alone || group.placement_version() <= get_witnessed_version(),
           .is_frozen = group.keeps_older_copies(),
           .may_repeat_shard_id = !maps_.get_map()->abandoned_history_ids().empty(),
-          .failed_members = std::move(failed_members)};
+          .failed_members = std::move(failed_members),
+          .failure_domains = std::move(failure_domains)};
 }
 
 bool ReplicaSupervisor::is_sole_voter() const {

@@ -27,8 +27,8 @@ void RaftNode::update_metadata_members(proto::Configuration& configuration, Inst
   for (const uint32_t member : configuration.metadata_members()) {
     if (!contains_id(placement_.members, member) && is_member(configuration, member)) members.emplace_back(member);
   }
-  for (const uint32_t voter : configuration.voters()) {
-    if (should_demote(ServerId{voter}, now)) members.emplace_back(voter);
+  for (const ServerId member : list_members_to_demote(now)) {
+    if (is_member(configuration, member)) members.push_back(member);
   }
   configuration.mutable_metadata_members()->Assign(members.begin(), members.end());
 }
@@ -59,8 +59,7 @@ bool RaftNode::are_roles_outdated(Instant now) const {
   return std::ranges::any_of(placement_.members, has_other_role) ||
          std::ranges::any_of(get_configuration().new_blob_holders(),
                              [&](uint32_t holder) { return has_all_blobs(ServerId{holder}, now); }) ||
-         std::ranges::any_of(get_configuration().voters(),
-                             [&](uint32_t voter) { return should_demote(ServerId{voter}, now); });
+         !list_members_to_demote(now).empty();
 }
 
 bool RaftNode::accepts_uploads(ServerId follower, Instant now) const {
@@ -130,10 +129,20 @@ bool RaftNode::needs_blobs_of(ServerId leaving_member, Instant now) const {
 
 // A leaving blob holder that only waits for full ones becomes a metadata member, which keeps just the blobs that they
 // lack. Otherwise two full servers could each wait for the space that the other one's move frees.
-bool RaftNode::should_demote(ServerId member, Instant now) const {
-  if (contains_id(placement_.members, member) || is_metadata_member(member)) return false;
+std::vector<ServerId> RaftNode::list_members_to_demote(Instant now) const {
+  const proto::Configuration& configuration = get_configuration();
+  std::vector<ServerId> members;
+  for (const auto* servers : {&configuration.voters(), &configuration.learners()}) {
+    for (const uint32_t id : *servers) {
+      if (!contains_id(placement_.members, id) && !is_metadata_member(ServerId{id}) &&
+          !contains_id(configuration.excluded_learners(), id))
+        members.emplace_back(id);
+    }
+  }
+  if (members.empty()) return {};
   const CopyCount count = count_planned_copies(now);
-  return !count.is_complete() && count.verified_count > 0 && count.possible_count >= count.required_count;
+  if (count.is_complete() || count.verified_count == 0 || count.possible_count < count.required_count) return {};
+  return members;
 }
 
 }  // namespace hlfs

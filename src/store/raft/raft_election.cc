@@ -36,7 +36,7 @@ void RaftNode::start_pre_vote(Instant now) {
   // Entries that wait for their blobs were never acknowledged, and a leader must have the blobs of its log.
   if (log_.get_last_index() > 1) truncate_log_after(std::max<LogIndex>(written_index_, 1));
   const QuorumStatus status = get_vote_status(log_.get_last());
-  if (!contains_id(list_electors(), self_) || status == QuorumStatus::kUncounted) return;
+  if (!contains_id(list_electors(), self_) || is_passive(self_) || status == QuorumStatus::kUncounted) return;
   if (recovery_.is_superseded(get_configuration())) return;
   // The next term would become durable only after these writes, and each vote postpones the voter's own campaign.
   if (!pending_writes_.empty() && (durable_term_ != term_ || now - disk_progress_time_ >= options_.lease_duration))
@@ -77,10 +77,12 @@ bool RaftNode::has_won_election(const CandidateRole& candidate) const {
     if (voter == lost_voter_ && candidate.votes.size() > 1) {
       counter.add_voter(QuorumStatus::kConfirmed);
     } else {
-      counter.add_voter(vote == candidate.votes.end() ? QuorumStatus::kUncounted : vote->second);
+      counter.add_voter(vote == candidate.votes.end() ? QuorumStatus::kUncounted : vote->second,
+                        get_voter_state(ServerId{voter}));
     }
   }
-  return counter.has_quorum();
+  // A restarted voter does not ask an excluded candidate whether it has voted for it.
+  return counter.has_quorum() && !is_passive(self_);
 }
 
 void RaftNode::request_votes(const CandidateRole& candidate) {
@@ -88,6 +90,7 @@ void RaftNode::request_votes(const CandidateRole& candidate) {
     if (candidate.votes.contains(elector)) continue;
     proto::VoteRequest& request = *add_message(elector).mutable_vote_request();
     *request.mutable_last() = encode_position(log_.get_last());
+    *request.mutable_configuration() = get_configuration();
     request.set_is_pre_vote(candidate.is_pre_vote);
     request.set_is_transfer(candidate.is_transfer);
     request.set_nonce(recovery_.get_nonce());
@@ -112,7 +115,8 @@ void RaftNode::handle_vote_request(const proto::RaftMessage& message, Instant no
     return count_event<"raft.vote_refused_under_lease">();
   }
   const LogPosition candidate_last = decode_position(request.last());
-  if (candidate_last >= log_.get_last()) vote.status = get_vote_status(candidate_last);
+  if (candidate_last >= log_.get_last())
+    vote.status = recovery_.get_vote_status(candidate_last, request.configuration());
   if (request.is_pre_vote()) return send_vote_reply(vote, /*is_pre_vote=*/true, message.term(), now);
   if (message.term() > term_) become_follower(message.term(), now);
   if (vote.status == QuorumStatus::kUncounted) return;

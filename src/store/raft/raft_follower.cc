@@ -13,6 +13,7 @@ void RaftNode::handle_append(ServerId sender, proto::Append& append, Instant now
   follower.leader = sender;
   follower.stops_as_voter = append.keeps_stopping_voter();
   lost_voter_.reset();
+  ignores_passive_state_ = false;
   leader_contact_time_ = now;
   issued_lease_expiry_ = now + options_.lease_duration;
   recovery_.record_issued_lease();

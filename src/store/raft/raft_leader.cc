@@ -19,6 +19,7 @@ void RaftNode::become_leader(Instant now) {
   for (auto& [follower, progress] : leader.followers) record_follower_start(progress, peer_nonces_[follower], now);
   leader.term_start_index = leader.sampled_commit_index = leader.catch_up_index = propose({});
   if (std::exchange(lost_voter_, {})) promote_elector(candidate);
+  if (std::exchange(ignores_passive_state_, false)) activate_voters();
   release_entries();
   leader.next_sample_time = now + options_.heartbeat_interval;
   leader.quorum_deadline = now + options_.lease_duration + options_.election_jitter;
@@ -106,6 +107,8 @@ void RaftNode::tick_leader(Instant now) {
     leader.catch_up_index =
         std::exchange(leader.sampled_commit_index, std::max(commit_index_, leader.term_start_index));
   }
+  leader.passive_send_index = std::exchange(leader.sampled_active_index, compute_active_durable_index());
+  if (commit_index_ < leader.released_index) leader.commit_stall_duration += options_.tick_interval;
   for (auto& [follower, progress] : leader.followers) {
     progress.needs_heartbeat |= now + options_.tick_interval / 2 >= get_heartbeat_deadline(progress);
     progress.needs_heartbeat |= may_confirm(progress) && progress.unresponsive_duration == 0s;
@@ -165,10 +168,23 @@ proto::Append& RaftNode::add_append(ServerId follower, FollowerProgress& progres
   return append;
 }
 
+// Returns the last entry that enough active voters store for a quorum, or 0 if no voter is passive.
+LogIndex RaftNode::compute_active_durable_index() const {
+  if (get_configuration().passive_voters().empty()) return 0;
+  std::vector<LogIndex> indexes;
+  for (const uint32_t id : get_configuration().voters()) {
+    const ServerId voter{id};
+    if (!is_passive(voter)) indexes.push_back(voter == self_ ? durable_index_ : get_progress(voter).durable_index);
+  }
+  std::ranges::sort(indexes, std::greater());
+  return indexes.at(kActiveVotersPerQuorum - 1);
+}
+
 void RaftNode::send_appends(ServerId follower, FollowerProgress& progress, Instant now) {
   LeaderRole& leader = get_leader_role();
-  const LogIndex last_index =
-      send_limit_ ? std::min(leader.released_index, send_limit_(follower)) : leader.released_index;
+  LogIndex last_index = send_limit_ ? std::min(leader.released_index, send_limit_(follower)) : leader.released_index;
+  // A passive voter with the longest log would neither lead nor vote, so the active ones get each entry first.
+  if (is_passive(follower)) last_index = std::min(last_index, std::max(commit_index_, leader.passive_send_index));
   const auto can_send_entry = [&] {
     return !needs_snapshot(progress) && progress.next_index <= last_index &&
            log_.get_end_offset(progress.next_index - 1) <
@@ -230,15 +246,17 @@ void RaftNode::update_quorum_state(Instant now) {
   const auto compute_value = [&]<class Value>(Value minimum, Value own_value, Value FollowerStart::* first,
                                               Value FollowerProgress::* last) {
     return compute_quorum_value(voters, minimum, [&](uint32_t voter) -> AcknowledgedRange<Value> {
-      if (voter == self_) return {recovery_.get_acknowledgment_status(), minimum, own_value};
+      const VoterState state = get_voter_state(ServerId{voter});
+      if (voter == self_) return {recovery_.get_acknowledgment_status(), minimum, own_value, state};
       const FollowerProgress& progress = get_progress(ServerId{voter});
-      return {progress.status, progress.start.*first, progress.*last};
+      return {progress.status, progress.start.*first, progress.*last, state};
     });
   };
   const LogIndex quorum_index =
       compute_value(LogIndex{0}, durable_index_, &FollowerStart::first_index, &FollowerProgress::durable_index);
   // Entries of earlier terms commit only with one of this term. A new voter counts only once it stores its promotion.
   if (quorum_index >= std::max(leader.term_start_index, log_.get_latest_configuration_index())) {
+    if (quorum_index > commit_index_) leader.commit_stall_duration = 0s;
     commit_index_ = std::max(commit_index_, quorum_index);
   }
   if (!recovery_.is_confirmed() && std::min(durable_index_, commit_index_) >= leader.term_start_index) {

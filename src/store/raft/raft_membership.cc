@@ -1,7 +1,11 @@
 // Moves a group to its placement, one server at a time, and its leadership to the preferred server. Excludes the
 // members that are down, so that no restart waits for them. Each arrow is one committed entry:
 //
-//   voter -> removed voter -> excluded learner <-> learner -> voter
+//   voter -> removed voter -> excluded learner <-> learner -> voter       with a placement of up to three members
+//   voter <-> passive voter <-> excluded voter                            with five
+//
+// Invariant: a group that has five voters and a placement of five keeps five voters, so every quorum has three members.
+// It has a sixth only during a swap, in which it tolerates the failures that the old and the new voters both tolerate.
 #include <algorithm>
 #include <tuple>
 #include <utility>
@@ -12,6 +16,14 @@
 
 namespace hlfs {
 namespace {
+
+constexpr int kLargeGroupVoterCount = 5;
+// One more than a quorum needs, so that passive voters cost no fault tolerance.
+constexpr int kMinimumActiveVoterCount = kActiveVotersPerQuorum + 1;
+
+int count_active_voters(const proto::Configuration& configuration) {
+  return configuration.voters_size() - configuration.passive_voters_size();
+}
 
 void remove_server(google::protobuf::RepeatedField<uint32_t>& servers, uint32_t server) {
   servers.erase(std::remove(servers.begin(), servers.end(), server), servers.end());
@@ -26,6 +38,16 @@ proto::Configuration confirm_removal(proto::Configuration configuration) {
 void remove_learner(proto::Configuration& configuration, ServerId learner) {
   remove_server(*configuration.mutable_learners(), learner);
   remove_server(*configuration.mutable_excluded_learners(), learner);
+}
+
+void remove_voter(proto::Configuration& configuration, ServerId voter) {
+  HLFS_CHECK(configuration.swapped_voters().empty() || contains_id(configuration.swapped_voters(), voter),
+             "voter={} configuration={}", voter, configuration.ShortDebugString());
+  configuration.clear_swapped_voters();
+  remove_server(*configuration.mutable_voters(), voter);
+  remove_server(*configuration.mutable_passive_voters(), voter);
+  remove_server(*configuration.mutable_excluded_voters(), voter);
+  configuration.set_removed_voter(voter);
 }
 
 }  // namespace
@@ -77,6 +99,8 @@ void RaftNode::propose_configuration(proto::Configuration configuration) {
   // A sole voter could end an exclusion without any other disk recording it.
   HLFS_CHECK(configuration.excluded_learners().empty() || configuration.voters_size() >= 2, "configuration={}",
              configuration.ShortDebugString());
+  HLFS_CHECK(configuration.passive_voters().empty() || count_active_voters(configuration) >= kMinimumActiveVoterCount,
+             "configuration={}", configuration.ShortDebugString());
   count_event<"raft.configuration_changed">();
   proto::LogEntry entry;
   *entry.mutable_configuration() = std::move(configuration);
@@ -96,6 +120,8 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
     if (next.voters_size() >= 2) next.add_excluded_learners(current.removed_voter());
     return next;
   }
+  if (std::optional<proto::Configuration> next = plan_surplus_removal(now)) return next;
+  if (std::optional<proto::Configuration> next = plan_passive_voters(now)) return next;
   for (const uint32_t voter : current.voters()) {
     if (current.voters_size() <= 2 || voter == self_ || !should_exclude_voter(ServerId{voter})) continue;
     std::optional<proto::Configuration> next = plan_voter_removal(ServerId{voter}, now);
@@ -112,7 +138,7 @@ std::optional<proto::Configuration> RaftNode::plan_configuration(Instant now) co
     next.add_learners(member);
     return next;
   }
-  if (!current.learners().empty()) return std::nullopt;
+  if (!current.learners().empty() || keeps_five_voters()) return std::nullopt;
   // Unlike an excluded voter, a removed one serves no blob.
   for (const uint32_t voter : current.voters()) {
     if (voter == self_ || should_keep_member(ServerId{voter}, now)) continue;
@@ -138,22 +164,112 @@ std::optional<proto::Configuration> RaftNode::plan_learner_change(ServerId learn
   } else {
     remove_learner(next, learner);
     next.add_voters(learner);
+    if (!keeps_five_voters()) return next;
+    if (has_surplus_voter() || !contains_id(placement_.members, learner)) return std::nullopt;
+    const ServerId replaced_voter = select_replaced_voter(next);
+    if (!may_replace_voter(replaced_voter, learner, next, now)) return std::nullopt;
+    next.add_swapped_voters(learner);
+    next.add_swapped_voters(replaced_voter);
   }
   return next;
 }
 
-// Returns nullopt if the other voters have no current majority, or would not keep the uploads durable.
-std::optional<proto::Configuration> RaftNode::plan_voter_removal(ServerId voter, Instant now) const {
-  proto::Configuration next = get_configuration();
-  remove_server(*next.mutable_voters(), voter);
-  next.set_removed_voter(voter);
+bool RaftNode::keeps_five_voters() const {
+  return std::ssize(placement_.members) >= kLargeGroupVoterCount &&
+         get_configuration().voters_size() >= std::ssize(placement_.members);
+}
+
+bool RaftNode::has_surplus_voter() const {
+  return keeps_five_voters() && get_configuration().voters_size() > std::ssize(placement_.members);
+}
+
+std::optional<proto::Configuration> RaftNode::plan_surplus_removal(Instant now) const {
+  const proto::Configuration& current = get_configuration();
+  const std::optional<ServerId> voter =
+      has_surplus_voter() ? std::optional(select_replaced_voter(current)) : std::nullopt;
+  if (!current.swapped_voters().empty() && !(voter && contains_id(current.swapped_voters(), *voter))) {
+    // The placement has changed. The quorums of any other change need not intersect those of the swap.
+    proto::Configuration next = current;
+    next.clear_swapped_voters();
+    return next;
+  }
+  return voter && voter != self_ ? plan_voter_removal(*voter, now) : std::nullopt;
+}
+
+// Moves each voter one step toward its exclusion if it is down, or back if it answers. A voter that answers is awaited
+// by restarts, however far it lags. One that neither answers nor is down keeps its state.
+std::optional<proto::Configuration> RaftNode::plan_passive_voters(Instant now) const {
+  const auto is_down = [this](ServerId voter) { return voter != self_ && should_exclude(voter); };
+  const auto is_up = [&](ServerId voter) {
+    return voter == self_ || (!is_down(voter) && is_responsive(get_progress(voter), now));
+  };
+  if (is_stopping_ || !has_majority(is_up)) return std::nullopt;
+  proto::Configuration next = confirm_removal(get_configuration());
+  bool has_changed = false;
+  for (const uint32_t id : get_configuration().voters()) {
+    const ServerId voter{id};
+    const bool is_excluded = contains_id(next.excluded_voters(), voter);
+    const bool needs_exclusion = !is_excluded && is_down(voter) && keeps_five_voters();
+    if (is_passive(voter) && is_up(voter)) {
+      remove_server(is_excluded ? *next.mutable_excluded_voters() : *next.mutable_passive_voters(), voter);
+    } else if (needs_exclusion && is_passive(voter)) {
+      count_event<"raft.passive_voter_excluded">();
+      next.add_excluded_voters(voter);
+    } else if (needs_exclusion && next.passive_voters_size() < kLargeGroupVoterCount - kMinimumActiveVoterCount) {
+      next.add_passive_voters(voter);
+    } else {
+      continue;
+    }
+    has_changed = true;
+  }
+  return has_changed ? std::optional(std::move(next)) : std::nullopt;
+}
+
+// Requires more voters in `configuration` than members in the placement. If the old and the new placement each spread
+// over the failure domains, so does the result of each replacement.
+ServerId RaftNode::select_replaced_voter(const proto::Configuration& configuration) const {
+  const auto get_domain = [this](uint32_t server) {
+    const auto found = placement_.failure_domains.find(ServerId{server});
+    return found == placement_.failure_domains.end() ? std::string_view() : std::string_view(found->second);
+  };
+  const auto get_rank = [&](uint32_t id) {
+    const ServerId voter{id};
+    const int64_t surplus_count = std::ranges::count(configuration.voters(), get_domain(voter), get_domain) -
+                                  std::ranges::count(placement_.members, get_domain(voter), get_domain);
+    return std::tuple(!contains_id(placement_.members, voter), contains_id(configuration.swapped_voters(), voter),
+                      voter != self_ && should_exclude(voter), surplus_count > 0,
+                      std::ranges::count(configuration.voters(), get_domain(voter), get_domain), voter != self_,
+                      is_metadata_member(voter));
+  };
+  return ServerId{std::ranges::max(configuration.voters(), {}, get_rank)};
+}
+
+// Whether the removal of `voter` can follow the promotion of `learner`, which results in `configuration`, at once.
+bool RaftNode::may_replace_voter(ServerId voter, ServerId learner, proto::Configuration configuration,
+                                 Instant now) const {
+  if (voter == self_ && choose_successor(now)) return false;
+  remove_voter(configuration, voter);
+  if (!may_shrink_to(configuration, now)) return false;
+  // Three voters remain blob holders.
+  return !is_metadata_member(learner) || is_metadata_member(voter) || (voter != self_ && should_exclude(voter)) ||
+         !needs_blobs_of(voter, now);
+}
+
+// False if the voters of `next` have no current majority, or would not keep the uploads durable.
+bool RaftNode::may_shrink_to(const proto::Configuration& next, Instant now) const {
+  if (!next.passive_voters().empty() && count_active_voters(next) < kMinimumActiveVoterCount) return false;
   const auto is_current = [&](uint32_t other) {
     return other == self_ || (is_caught_up(ServerId{other}, now) && !has_exited(ServerId{other}));
   };
-  if (2 * std::ranges::count_if(next.voters(), is_current) <= next.voters_size()) return std::nullopt;
+  if (2 * std::ranges::count_if(next.voters(), is_current) <= next.voters_size()) return false;
   // When all members stop together, the group keeps all of its voters.
-  if (is_stopping_ || (removal_guard_ && !removal_guard_(next))) return std::nullopt;
-  return next;
+  return !is_stopping_ && (!removal_guard_ || removal_guard_(next));
+}
+
+std::optional<proto::Configuration> RaftNode::plan_voter_removal(ServerId voter, Instant now) const {
+  proto::Configuration next = get_configuration();
+  remove_voter(next, voter);
+  return may_shrink_to(next, now) ? std::optional(std::move(next)) : std::nullopt;
 }
 
 // A member that is leaving stays until its successor votes, and the blob holders have all blobs.
@@ -167,18 +283,8 @@ bool RaftNode::should_exclude(ServerId follower) const {
   return progress.is_stopping || progress.unresponsive_duration >= options_.exclusion_delay || has_exited(follower);
 }
 
-// Four voters need the same quorums as five of which one is down, and a voter that returns counts sooner than a
-// learner. Two are excluded only after exclusion_delay, whatever their reason: if the whole cluster is shutting down,
-// its next start needs five voters to tolerate a server that stays down.
-bool RaftNode::should_exclude_voter(ServerId voter) const {
-  if (!should_exclude(voter)) return false;
-  const auto& voters = get_configuration().voters();
-  if (voters.size() != 5 || !contains_id(placement_.members, voter)) return true;
-  const auto is_down = [this](uint32_t id) {
-    return get_unresponsive_duration(ServerId{id}) >= options_.exclusion_delay;
-  };
-  return is_down(voter) && std::ranges::count_if(voters, is_down) >= 2;
-}
+// Whether `voter` should become an excluded learner.
+bool RaftNode::should_exclude_voter(ServerId voter) const { return !keeps_five_voters() && should_exclude(voter); }
 
 bool RaftNode::is_exclusion_pending() const {
   if (const auto* follower = std::get_if<FollowerRole>(&role_); follower && follower->stops_as_voter) return false;
@@ -197,6 +303,15 @@ void RaftNode::promote_elector(const CandidateRole& candidate) {
   proto::Configuration next = confirm_removal(get_configuration());
   remove_learner(next, elector->first);
   next.add_voters(elector->first);
+  propose_configuration(std::move(next));
+}
+
+// Ends the override of accept_lost_voter(). The voters stay the same, so this competes with no earlier change.
+void RaftNode::activate_voters() {
+  count_event<"raft.activation_forced">();
+  proto::Configuration next = get_configuration();
+  next.clear_passive_voters();
+  next.clear_excluded_voters();
   propose_configuration(std::move(next));
 }
 
@@ -235,7 +350,8 @@ std::optional<ServerId> RaftNode::find_best_successor(Instant now) const {
 }
 
 bool RaftNode::can_become_leader(ServerId follower, Instant now) const {
-  return is_voter(follower) && is_caught_up(follower, now) && !get_progress(follower).declines_leadership;
+  return is_voter(follower) && !is_passive(follower) && is_caught_up(follower, now) &&
+         !get_progress(follower).declines_leadership;
 }
 
 void RaftNode::transfer_if_unable_to_lead(Instant now) {

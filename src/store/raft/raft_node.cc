@@ -55,7 +55,7 @@ void RaftNode::receive(proto::RaftMessage message, Instant now) {
     handle_append(sender, *message.mutable_append(), now);
   } else if (message.has_append_reply() && is_leader()) {
     handle_append_reply(sender, message.append_reply(), now);
-  } else if (message.has_timeout_now() && !is_leader() && is_voter(self_) &&
+  } else if (message.has_timeout_now() && !is_leader() && is_voter(self_) && !is_passive(self_) &&
              get_vote_status(log_.get_position(written_index_)) != QuorumStatus::kUncounted) {
     start_election(/*is_transfer=*/true, now);
   }
@@ -247,6 +247,7 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
   *status.mutable_voters() = get_configuration().voters();
   *status.mutable_learners() = get_configuration().learners();
   *status.mutable_excluded_learners() = get_configuration().excluded_learners();
+  *status.mutable_passive_voters() = get_configuration().passive_voters();
   *status.mutable_metadata_members() = get_configuration().metadata_members();
   *status.mutable_new_blob_holders() = get_configuration().new_blob_holders();
   status.set_is_configuration_committed(log_.get_latest_configuration_index() <= commit_index_ &&
@@ -258,6 +259,7 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
   if (is_leader()) {
     status.set_role(proto::REPLICA_LEADER);
     describe_followers(status, now);
+    status.set_is_commit_stalled(get_leader_role().commit_stall_duration >= 5 * options_.lease_duration);
     for (const ServerId holder : list_incomplete_blob_holders(now)) status.add_incomplete_blob_holders(holder);
   } else if (!is_recovering()) {
     status.set_role(std::holds_alternative<FollowerRole>(role_) ? proto::REPLICA_FOLLOWER : proto::REPLICA_CANDIDATE);
@@ -271,6 +273,8 @@ proto::ReplicaStatus RaftNode::get_status(Instant now) const {
         fmt::format("recovery waits for an answer from server {}", fmt::join(status.unanswered_voters(), ", ")));
   } else if (!has_leader()) {
     status.set_blocked_reason(is_recovering() ? "no member has reported a current log" : "no leader is known");
+  } else if (status.is_commit_stalled()) {
+    status.set_blocked_reason("no change commits, because too few voters store new entries");
   }
   return status;
 }

@@ -52,6 +52,7 @@ class RaftNode {
   void set_placement(const std::vector<ServerId>& members, uint64_t version, uint64_t settled_version = 0,
                      const std::vector<ServerId>& metadata_members = {});
   void set_failed_members(const std::vector<ServerId>& members) { placement_.failed_members = members; }
+  void set_failure_domains(const std::map<ServerId, std::string>& domains) { placement_.failure_domains = domains; }
   // While this is false, a sole voter does not act on its placement.
   void set_sole_voter_may_grow(bool may_grow) { sole_voter_may_grow_ = may_grow; }
   // While this is set, the leader changes no configuration.
@@ -65,7 +66,8 @@ class RaftNode {
   void set_exit_detector(std::function<bool(ServerId)> detector) { exit_detector_ = std::move(detector); }
   // Operator override. Stops waiting for the status's unanswered voters, and for the entries that only they reported,
   // if all of them are in `lost_servers`. If one of two voters is lost, a learner's vote replaces its vote in the next
-  // election. Returns whether the call had an effect, which raises the term to at least `minimum_term`.
+  // election. If an active voter is lost, the passive ones count as active. Returns whether the call had an effect,
+  // which raises the term to at least `minimum_term`.
   bool force_recovery(const std::vector<ServerId>& lost_servers, Instant now, Term minimum_term = 0);
   // Operator override for the longest log of a group that has lost a majority of its voters: appends a configuration in
   // which this replica votes, so that force_recovery() can elect it. Call it on one replica only. Returns false if it
@@ -220,6 +222,12 @@ class RaftNode {
   void truncate_log_after(LogIndex index);
   void describe_followers(proto::ReplicaStatus& status, Instant now) const;
   const proto::Configuration& get_configuration() const { return log_.get_latest_configuration(); }
+  bool is_passive(ServerId voter) const {
+    return !ignores_passive_state_ && contains_id(get_configuration().passive_voters(), voter);
+  }
+  VoterState get_voter_state(ServerId voter) const {
+    return {is_passive(voter), contains_id(get_configuration().swapped_voters(), voter)};
+  }
   Duration generate_duration(Duration maximum) { return Duration(random_() % (maximum.count() + 1)); }
 
   // raft_restart.cc
@@ -276,6 +284,7 @@ class RaftNode {
   bool may_confirm(const FollowerProgress& progress) const;
   Instant get_heartbeat_deadline(const FollowerProgress& progress) const;
   void start_requested_round(Instant now);
+  LogIndex compute_active_durable_index() const;
   void send_appends(ServerId follower, FollowerProgress& progress, Instant now);
   proto::Append& add_append(ServerId follower, FollowerProgress& progress, Instant now);
   void handle_append_reply(ServerId sender, const proto::AppendReply& reply, Instant now);
@@ -290,7 +299,7 @@ class RaftNode {
   CopyCount count_planned_copies(Instant now) const;
   std::vector<ServerId> list_incomplete_blob_holders(Instant now) const;
   bool needs_blobs_of(ServerId leaving_member, Instant now) const;
-  bool should_demote(ServerId member, Instant now) const;
+  std::vector<ServerId> list_members_to_demote(Instant now) const;
   void update_metadata_members(proto::Configuration& configuration, Instant now) const;
   void update_new_blob_holders(proto::Configuration& configuration, Instant now) const;
   bool are_roles_outdated(Instant now) const;
@@ -301,11 +310,19 @@ class RaftNode {
   std::optional<proto::Configuration> plan_configuration(Instant now) const;
   std::optional<proto::Configuration> plan_learner_change(ServerId learner, Instant now) const;
   std::optional<proto::Configuration> plan_voter_removal(ServerId voter, Instant now) const;
+  std::optional<proto::Configuration> plan_passive_voters(Instant now) const;
+  bool keeps_five_voters() const;
+  bool has_surplus_voter() const;
+  ServerId select_replaced_voter(const proto::Configuration& configuration) const;
+  std::optional<proto::Configuration> plan_surplus_removal(Instant now) const;
+  bool may_replace_voter(ServerId voter, ServerId learner, proto::Configuration configuration, Instant now) const;
+  bool may_shrink_to(const proto::Configuration& next, Instant now) const;
   bool should_keep_member(ServerId member, Instant now) const;
   bool has_exited(ServerId member) const { return exit_detector_ && exit_detector_(member); }
   bool should_exclude(ServerId follower) const;
   bool should_exclude_voter(ServerId voter) const;
   void promote_elector(const CandidateRole& candidate);
+  void activate_voters();
   bool needs_confirmation() const;
   std::optional<ServerId> choose_successor(Instant now) const;
   std::optional<ServerId> find_best_successor(Instant now) const;
@@ -350,6 +367,7 @@ class RaftNode {
 
   RaftRecovery recovery_;
   std::optional<ServerId> lost_voter_;        // One of two voters, from force_recovery() until there is a leader.
+  bool ignores_passive_state_ = false;        // Likewise, after the loss of an active voter.
   std::map<ServerId, uint64_t> peer_nonces_;  // From the last probe or unconfirmed vote of each peer.
 
   std::optional<Vote> vote_;

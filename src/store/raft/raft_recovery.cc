@@ -61,7 +61,8 @@ QuorumStatus RaftRecovery::get_acknowledgment_status() const {
 QuorumStatus RaftRecovery::get_vote_status(LogPosition candidate_last,
                                            const proto::Configuration& configuration) const {
   if (is_confirmed_ && candidate_last >= get_required_position()) return QuorumStatus::kConfirmed;
-  // A replica that was deleted and created again has an obsolete log while it catches up, without any fault of a disk.
+  // A replica that was deleted and created again lacks entries while it catches up, without any fault of a disk. It
+  // votes in no later configuration before it has them.
   const bool may_be_intact = has_log_ && !is_obsolete(configuration, settled_version_);
   return may_be_intact && admits_unconfirmed_voters(configuration) ? QuorumStatus::kUnconfirmed
                                                                    : QuorumStatus::kUncounted;
@@ -120,9 +121,23 @@ proto::ProbeReply RaftRecovery::get_best_report() const {
   return best;
 }
 
+// A committed entry may then have its only copy on an excluded voter.
+bool RaftRecovery::has_two_lost_logs(const proto::Configuration& configuration) const {
+  const auto has_lost_log = [this](uint32_t voter) {
+    const auto report = reports_.find(ServerId{voter});
+    return voter == self_ ? is_rebuilding() : report != reports_.end() && report->second.is_rebuilding();
+  };
+  const auto is_active = [&](uint32_t voter) { return !contains_id(configuration.excluded_voters(), voter); };
+  return std::ranges::count_if(configuration.voters(),
+                               [&](uint32_t voter) { return is_active(voter) && has_lost_log(voter); }) >= 2;
+}
+
 std::vector<ServerId> RaftRecovery::list_unanswered_voters() const {
   const proto::ProbeReply best = get_best_report();
   std::set<ServerId> voters = list_reported_voters(best);
+  if (!has_two_lost_logs(best.configuration())) {
+    for (const uint32_t voter : best.configuration().excluded_voters()) voters.erase(ServerId{voter});
+  }
   if (voters.empty() || is_obsolete(best.configuration(), settled_version_))
     voters = {placement_.members.begin(), placement_.members.end()};
   // A sole voter adds and promotes a member without any other voter.

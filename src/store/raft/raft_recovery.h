@@ -1,6 +1,6 @@
 // The restart rule. A replica cannot tell that its disk is empty or old, so it is unconfirmed after every start. Either
 // of two events confirms it:
-// - Every other voter has answered its probe, which tells it what it may have promised.
+// - Every other voter that is not excluded has answered its probe, which tells it what it may have promised.
 // - It stores a committed entry that was proposed after its start. For that it joins its group unconfirmed (quorum.h),
 //   which is useful only with more than three voters.
 //
@@ -40,11 +40,13 @@ class RaftRecovery {
   // Whether the replica knows everything that it may have promised before its start.
   bool is_confirmed() const { return is_confirmed_; }
   bool is_empty() const { return !is_confirmed_ && !has_log_; }
+  // Whether it has started without a log, and may still lack entries that it has acknowledged before.
+  bool is_rebuilding() const { return !has_log_ && (!is_confirmed_ || !reports_.empty()); }
   bool may_have_issued_lease() const { return may_have_issued_lease_; }
   // The replica gives no confirmed vote to a candidate whose log ends before this position.
   LogPosition get_required_position() const;
   QuorumStatus get_acknowledgment_status() const;
-  // `configuration` is the latest of the local log.
+  // `configuration` is the latest of the candidate's log.
   QuorumStatus get_vote_status(LogPosition candidate_last, const proto::Configuration& configuration) const;
   uint64_t get_settled_version() const { return settled_version_; }
   // Whether the cluster map proves that the group has committed a later configuration than `configuration`.
@@ -84,6 +86,7 @@ class RaftRecovery {
 
  private:
   proto::ProbeReply get_best_report() const;
+  bool has_two_lost_logs(const proto::Configuration& configuration) const;
   std::vector<ServerId> list_unanswered_voters() const;
   LogPosition get_required_position(const proto::ProbeReply& report) const {
     return decode_position(has_lost_majority_ ? report.last() : report.required());

@@ -68,6 +68,7 @@ bool RaftNode::force_promotion(LogPosition last_written, Term minimum_term) {
     servers->erase(std::remove(servers->begin(), servers->end(), self_), servers->end());
   }
   if (configuration.removed_voter() == self_) configuration.clear_removed_voter();
+  configuration.clear_swapped_voters();
   configuration.add_voters(self_);
   raise_term(std::max(term_ + kForcedTermIncrement, minimum_term));
   entry.set_term(term_);
@@ -88,7 +89,12 @@ void RaftNode::raise_term(Term term) {
 // This takes an operator: the lost voter would not know of the promotion, and its answer alone ends a recovery.
 bool RaftNode::accept_lost_voter(const std::vector<ServerId>& lost_servers) {
   const proto::Configuration& configuration = get_configuration();
-  if (is_recovering() || has_leader() || configuration.voters_size() != 2) return false;
+  if (is_recovering() || has_leader()) return false;
+  if (!configuration.passive_voters().empty()) {
+    const auto is_active_voter = [this](ServerId server) { return is_voter(server) && !is_passive(server); };
+    return std::ranges::any_of(lost_servers, is_active_voter) && !std::exchange(ignores_passive_state_, true);
+  }
+  if (configuration.voters_size() != 2) return false;
   if (configuration.learners().empty() && !configuration.has_removed_voter()) return false;
   const bool is_first_lost = contains_id(lost_servers, configuration.voters(0));
   const bool is_second_lost = contains_id(lost_servers, configuration.voters(1));
@@ -120,6 +126,7 @@ void RaftNode::answer_probe(ServerId sender, const proto::Probe& probe, Instant 
   reply = describe_log();
   reply.set_nonce(probe.nonce());
   reply.set_is_empty(recovery_.is_empty());
+  reply.set_is_rebuilding(recovery_.is_rebuilding());
   reply.set_settled_version(recovery_.get_settled_version());
   // A learner cannot become a candidate, and no entry commits by its acknowledgment alone. A leader knows what its term
   // has committed, and commits nothing more by the sender's earlier acknowledgments.

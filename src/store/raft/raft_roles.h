@@ -77,6 +77,10 @@ struct LeaderRole {
   LogIndex sampled_commit_index = 0;
   LogIndex catch_up_index = 0;
   Instant next_sample_time;
+  // Two samples of the last entry on two active voters, one tick apart. Passive voters are sent the older one.
+  LogIndex sampled_active_index = 0;
+  LogIndex passive_send_index = 0;
+  Duration commit_stall_duration{};  // For which a released entry has waited without any commit, counted in ticks.
   // confirmed_round <= started_round <= requested_round <= started_round + 1.
   uint64_t requested_round = 0;
   uint64_t started_round = 0;

@@ -114,6 +114,7 @@ void Replica::set_placement(const GroupPlacement& placement, StartMode mode) {
   node_.set_placement(placement.members, placement.version, placement.settled_version, placement.metadata_members);
   blobs_.set_placement(placement);
   node_.set_failed_members(blobs_.get_placement().failed_members);
+  node_.set_failure_domains(blobs_.get_placement().failure_domains);
   node_.set_sole_voter_may_grow(placement.sole_voter_may_grow);
   node_.set_membership_frozen(placement.is_frozen);
   if (mode == StartMode::kBootstrap) {

@@ -44,6 +44,8 @@ struct GroupPlacement {
   bool may_repeat_shard_id = false;
   // The present and leaving members that the map records as failed. It changes without `version`.
   std::vector<ServerId> failed_members;
+  // Of the present and leaving members. They decide which voter a new one replaces.
+  std::map<ServerId, std::string> failure_domains;
 
   bool is_blob_holder(ServerId server) const {
     return contains_id(members, server) && !contains_id(metadata_members, server);

@@ -50,8 +50,8 @@ void count_exclusions(const proto::ClusterMap& map, const StatusIndex& statuses,
   for (const proto::ShardRecord* group : list_groups(map)) {
     const LeaderView leader = find_leader(*group, statuses);
     if (leader.replica == nullptr) continue;
-    for (const uint32_t learner : leader.replica->excluded_learners()) {
-      const auto server = std::ranges::find(servers, ServerId{learner}, &ServerSummary::id);
+    for (const ServerId id : list_excluded_members(leader)) {
+      const auto server = std::ranges::find(servers, id, &ServerSummary::id);
       if (server != servers.end()) ++server->excluded_replica_count;
     }
   }
@@ -88,6 +88,12 @@ StatusIndex index_statuses(const ClusterSnapshot& snapshot) {
 
 std::string get_group_name(const proto::ShardRecord& group) {
   return group.id() == kMapShard ? "the map group" : fmt::format("shard {}", group.id());
+}
+
+std::vector<ServerId> list_excluded_members(const LeaderView& leader) {
+  std::vector<ServerId> members(leader.replica->excluded_learners().begin(), leader.replica->excluded_learners().end());
+  for (const uint32_t voter : leader.replica->passive_voters()) members.emplace_back(voter);
+  return members;
 }
 
 bool is_caught_up(const LeaderView& leader, const proto::ReplicaStatus* replica, uint32_t member) {
@@ -202,7 +208,8 @@ ClusterStatus summarize_cluster(const ClusterSnapshot& snapshot) {
     const bool is_ready = leader.report != nullptr && (shard.id() != 0 || leader.report->state().has_root());
     if (!is_ready && (!shard.needs_bootstrap() || map.tables().empty())) status.has_leaders = false;
     if (is_abandoned(shard)) continue;
-    if (shard.awaits_rebuild() || (is_ready && is_content_unavailable(shard, leader, statuses)))
+    if (shard.awaits_rebuild() ||
+        (is_ready && (leader.replica->is_commit_stalled() || is_content_unavailable(shard, leader, statuses))))
       status.is_serving = false;
     const std::vector<ServerId> voters = list_voters(shard);
     status.shards.push_back(

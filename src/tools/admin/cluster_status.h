@@ -85,6 +85,8 @@ struct ClusterStatus {
 
 StatusIndex index_statuses(const ClusterSnapshot& snapshot);
 std::string get_group_name(const proto::ShardRecord& group);
+// Returns the members that the leader's configuration records as down.
+std::vector<ServerId> list_excluded_members(const LeaderView& leader);
 // Whether `replica`, which is on server `member` and may be null, is the leader or has caught up with it.
 bool is_caught_up(const LeaderView& leader, const proto::ReplicaStatus* replica, uint32_t member);
 // Counts the blob holders that are up and have all blobs of `group`, apart from `stopped_servers`. One that is checking

@@ -215,8 +215,8 @@ class HealthCheck {
     if (!group.is_moving() && !leader.replica->is_configuration_committed()) {
       add_group_cause("REPLICA_LAGGING", group, "the voters are not committed");
     }
-    for (const uint32_t learner : leader.replica->excluded_learners()) {
-      add_group_cause("REPLICA_EXCLUDED", group, "continuing without server {}", learner);
+    for (const ServerId id : list_excluded_members(leader)) {
+      add_group_cause("REPLICA_EXCLUDED", group, "continuing without server {}", id);
     }
     for (const uint32_t member : list_voters(group)) {
       if (statuses_[member] != nullptr) check_replica(group, leader, member);

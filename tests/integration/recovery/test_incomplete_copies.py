@@ -41,7 +41,7 @@ def wait_for_witnesses(machines):
 def test_restore_keeps_writes_that_only_the_last_two_voters_have(machines):
     machines.create_cluster(*ALL)
     machines.exclude_machines(0, 1)
-    machines.exclude_machines(2)
+    machines.exclude_third_machine(2)
     contents = {}
     for index in range(10):
         contents |= machines.write_files(f"/data{index}", 6)

@@ -12,7 +12,7 @@ def lose_last_two_voters(machines):
     for index in range(10):
         contents |= machines.write_files(f"/data{index}", 6)
     machines.wait_for_rebalance()
-    machines.exclude_machines(2)
+    machines.exclude_third_machine(2)
     machines.kill_machines(3, 4)
     for index in (3, 4):
         shutil.rmtree(machines.get_data_directory(index))

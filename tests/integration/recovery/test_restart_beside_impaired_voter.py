@@ -7,7 +7,6 @@ import pytest
 
 from availability_support import create_cluster_in_domains, limit_loopback_rate, list_failed_paths, terminate_server
 from availability_support import wait_until_runs_accept_changes, write_runs
-from known_issues import expect_failure
 from local_cluster import wait_until
 from separate_servers import SeparateServers
 from test_faults_blob_disks import mount_tmpfs, restart_with_blob_directories
@@ -35,23 +34,21 @@ def check_restart_beside_dead_server(cluster):
 
 
 def test_restart_beside_a_lagging_voter_stops_no_change(cluster):
-    with expect_failure("restart-beside-lagging-voter-stops-changes", is_intermittent=True):
-        terminate_server(cluster, IMPAIRED_SERVER)
-        write_runs(cluster, 1 << 20)
-        with limit_loopback_rate("15mbit"):
-            cluster.start_server(IMPAIRED_SERVER)
-            check_restart_beside_dead_server(cluster)
+    terminate_server(cluster, IMPAIRED_SERVER)
+    write_runs(cluster, 1 << 20)
+    with limit_loopback_rate("15mbit"):
+        cluster.start_server(IMPAIRED_SERVER)
+        check_restart_beside_dead_server(cluster)
 
 
 def test_restart_beside_a_rebuild_stops_no_change(cluster):
-    with expect_failure("restart-beside-rebuild-blocks", is_intermittent=True):
-        write_runs(cluster, 1 << 20)
-        cluster.kill_server(IMPAIRED_SERVER)
-        cluster.unmount_disk(IMPAIRED_SERVER)
-        cluster.mount_disk(IMPAIRED_SERVER, "size=1g")
-        with limit_loopback_rate("15mbit"):
-            cluster.start_server(IMPAIRED_SERVER)
-            check_restart_beside_dead_server(cluster)
+    write_runs(cluster, 1 << 20)
+    cluster.kill_server(IMPAIRED_SERVER)
+    cluster.unmount_disk(IMPAIRED_SERVER)
+    cluster.mount_disk(IMPAIRED_SERVER, "size=1g")
+    with limit_loopback_rate("15mbit"):
+        cluster.start_server(IMPAIRED_SERVER)
+        check_restart_beside_dead_server(cluster)
 
 
 def test_restart_beside_a_full_voter_stops_no_change(cluster):
@@ -60,19 +57,17 @@ def test_restart_beside_a_full_voter_stops_no_change(cluster):
 
     directory = cluster.get_data_directory(IMPAIRED_SERVER)
     subprocess.run(["mount", "-o", "remount,size=200m", directory], check=True)
-    with expect_failure("restart-beside-full-voter-stops-changes", is_intermittent=True):
-        write_runs(cluster, 0)
-        fill_file_system(directory)
-        # These use up the spare log segments of the full server.
-        list_failed_paths(cluster, [f"/run{index % 100}/{index}" for index in range(4000)], write_small_file, 5)
-        check_restart_beside_dead_server(cluster)
+    write_runs(cluster, 0)
+    fill_file_system(directory)
+    # These use up the spare log segments of the full server.
+    list_failed_paths(cluster, [f"/run{index % 100}/{index}" for index in range(4000)], write_small_file, 5)
+    check_restart_beside_dead_server(cluster)
 
 
 def test_restart_beside_a_failed_blob_disk_stops_no_change(cluster, tmp_path):
     mount_tmpfs(cluster, tmp_path / "blobs", "size=1g")
-    with expect_failure("restart-beside-failed-disk-stops-changes", is_intermittent=True):
-        restart_with_blob_directories(cluster, IMPAIRED_SERVER, [tmp_path / "blobs"])
-        subprocess.run(["umount", "--lazy", tmp_path / "blobs"], check=True)
-        wait_until(lambda: "DISK_FAILED" in cluster.get_problem_codes())
-        write_runs(cluster, 30_000)
-        check_restart_beside_dead_server(cluster)
+    restart_with_blob_directories(cluster, IMPAIRED_SERVER, [tmp_path / "blobs"])
+    subprocess.run(["umount", "--lazy", tmp_path / "blobs"], check=True)
+    wait_until(lambda: "DISK_FAILED" in cluster.get_problem_codes())
+    write_runs(cluster, 30_000)
+    check_restart_beside_dead_server(cluster)

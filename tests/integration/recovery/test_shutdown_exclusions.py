@@ -5,7 +5,6 @@ import pytest
 
 from availability_support import create_cluster_in_domains, limit_loopback_rate, terminate_server
 from availability_support import wait_until_runs_accept_changes, write_runs
-from known_issues import expect_failure
 from local_cluster import wait_until
 from separate_servers import SeparateServers
 
@@ -28,35 +27,32 @@ def check_start_without_server_0(cluster):
 def test_four_of_five_servers_serve_after_a_slow_shutdown(tmp_path):
     with SeparateServers(tmp_path, 5) as cluster:
         create_cluster_in_domains(cluster, 5, 5)
-        with expect_failure("slow-shutdown-blocks-shards", is_intermittent=True):
-            write_runs(cluster, 0)
-            stop_five_servers_slowly(cluster)
-            check_start_without_server_0(cluster)
+        write_runs(cluster, 0)
+        stop_five_servers_slowly(cluster)
+        check_start_without_server_0(cluster)
 
 
 def test_recovery_without_the_last_two_servers_of_a_slow_shutdown(tmp_path):
     with SeparateServers(tmp_path, 5) as cluster:
         create_cluster_in_domains(cluster, 5, 5)
-        with expect_failure("recovery-without-last-two-voters-fails", is_intermittent=True):
-            write_runs(cluster, 0)
-            stop_five_servers_slowly(cluster)
-            for server_id in (2, 3, 4):
-                cluster.start_server(server_id)
-            wait_until(cluster.get_problem_codes)
-            result = cluster.run("cluster", "recover", 0, 1, "--accept-data-loss", check=False)
-            assert result.returncode == 0, result.stderr
-            wait_until_runs_accept_changes(cluster, 30)
+        write_runs(cluster, 0)
+        stop_five_servers_slowly(cluster)
+        for server_id in (2, 3, 4):
+            cluster.start_server(server_id)
+        wait_until(cluster.get_problem_codes)
+        result = cluster.run("cluster", "recover", 0, 1, "--accept-data-loss", check=False)
+        assert result.returncode == 0, result.stderr
+        wait_until_runs_accept_changes(cluster, 30)
 
 
 def test_six_of_seven_servers_serve_after_a_shutdown_during_a_replica_move(tmp_path):
     with SeparateServers(tmp_path, 7) as cluster:
         create_cluster_in_domains(cluster, 7, 7, shards_per_server=4)
-        with expect_failure("shutdown-during-move-drops-voters", is_intermittent=True):
-            write_runs(cluster, 512 << 10)
-            with limit_loopback_rate("20mbit"):
-                cluster.run("server", "remove", 6)
-                time.sleep(2)
-                for server_id in reversed(range(7)):
-                    terminate_server(cluster, server_id)
-                    time.sleep(0.3)
-            check_start_without_server_0(cluster)
+        write_runs(cluster, 512 << 10)
+        with limit_loopback_rate("20mbit"):
+            cluster.run("server", "remove", 6)
+            time.sleep(2)
+            for server_id in reversed(range(7)):
+                terminate_server(cluster, server_id)
+                time.sleep(0.3)
+        check_start_without_server_0(cluster)

@@ -5,6 +5,7 @@ import os
 import shutil
 
 from local_cluster import import_hlfs, wait_until
+from machine_support import drop_down_voters
 from separate_servers import SeparateServers
 
 hlfs = import_hlfs()
@@ -90,6 +91,7 @@ def test_status_names_the_last_copy_and_then_the_unavailable_content(start_clust
     wait_until(lambda: cluster.run_json("status")["serving"])
     assert "LAST_BLOB_COPY" in cluster.get_problem_codes()
 
+    drop_down_voters(cluster, shard["blob_holders"][2])
     cluster.kill_server(shard["blob_holders"][2])
 
     def has_all_leaders():

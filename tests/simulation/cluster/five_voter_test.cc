@@ -8,6 +8,7 @@
 #include "cluster_map/map_queries.h"
 #include "history/workload/operations.h"
 #include "simulation/background_load.h"
+#include "simulation/cluster/three_voters.h"
 #include "support/assertions.h"
 #include "support/expected_events.h"
 
@@ -43,12 +44,6 @@ class FiveVoterCluster {
       ASSERT_OK(cluster.execute(client_, history::make_read(file_id, 0, kFileBytes)));
       EXPECT_LT(to_seconds(simulator.get_time() - start_time), to_seconds(timeout));
     }
-  }
-
-  void set_voter_count(uint32_t voter_count) {
-    proto::ChangeClusterRequest request;
-    request.set_voter_count(voter_count);
-    ASSERT_OK(cluster.run_task(cluster.get_admin().change_cluster(request)));
   }
 
   // Checks the committed configurations, not only the map.
@@ -164,6 +159,35 @@ TEST(FiveVoterTest, RecoveryOfTwoServersSucceedsAfterPowerLoss) {
   }
 }
 
+// Servers 0 and 1 are passive, and lack the files.
+TEST(FiveVoterTest, LastTwoServersOfSlowShutdownAreLost) {
+  for (const bool are_replaced : {false, true}) {
+    SCOPED_TRACE(are_replaced);
+    FiveVoterCluster test(5, 1);
+    for (size_t index = 0; index < 5; ++index) {
+      if (index == 2) test.create_and_read_files(5s);
+      test.cluster.get_server(index).request_stop();
+      test.simulator.run_for(10s);
+    }
+    for (const size_t index : {3, 4})
+      are_replaced ? test.cluster.get_server(index).get_drive().wipe() : test.cluster.destroy_server(index);
+    test.cluster.heal_faults();
+    test.simulator.run_for(5s);
+    if (!are_replaced)
+      ASSERT_OK(test.cluster.run_task(test.cluster.get_admin().recover_without({ServerId{3}, ServerId{4}}, 15s)));
+    test.create_and_read_files(5s);
+  }
+}
+
+TEST(FiveVoterTest, ShardThatCannotCommitDoesNotCountAsServing) {
+  FiveVoterCluster test(5, 1);
+  for (const size_t index : {2, 3, 4}) test.cluster.get_server(index).get_drive().get_options().is_hung = true;
+  SimulatedClient& client = test.cluster.add_client({.operation_timeout = 10s});
+  ASSERT_FALSE(test.cluster.execute(client, history::make_create_directory({kRootId, "directory"})));
+  EXPECT_FALSE(test.cluster.run_task(test.cluster.get_admin().get_status()).value().is_serving);
+  EXPECT_OK(test.cluster.check_final_state());
+}
+
 TEST(FiveVoterTest, RecoveryOfMajorityThatIsDownFailsEarlyWithRemedy) {
   for (const uint32_t server_count : {3, 5}) {
     SCOPED_TRACE(server_count);
@@ -206,7 +230,7 @@ TEST(FiveVoterTest, EachServerLosesPowerDuringChangeOfVoterCount) {
     FiveVoterCluster test(6, seed);
     SimulatedServer& server = test.cluster.get_server(seed % 6);
     for (const int voter_count : {3, 5}) {
-      test.set_voter_count(voter_count);
+      request_voter_count(test.cluster, voter_count);
       test.simulator.run_for(test.simulator.generate_duration(0s, 400ms));
       server.crash(CrashMode::kPowerLoss);
       test.create_and_read_files(2s);

@@ -62,7 +62,9 @@ TEST(ForcedRecoveryTest, LongestLogOfExcludedMembersContinuesAndAwaitsRebuild) {
     create_files(cluster);
     for (SimulatedClient& client : cluster.get_clients()) client.crash();
     cluster.get_simulator().run_for(5s);
-    exclude_servers({2});
+    exclude_third_server(cluster, [&] { exclude_servers({2}); });
+    request_voter_count(cluster, 5);
+    cluster.get_simulator().run_for(5s);
     for (const size_t index : {3, 4}) {
       cluster.get_server(index).crash();
       cluster.get_server(index).get_drive().wipe();

@@ -85,10 +85,12 @@ class RestoreTest : public testing::Test {
   bool is_reported(const std::string& text) const { return report_.find(text) != std::string::npos; }
   // Leaves two of five voters.
   void exclude_three_servers(const std::array<uint32_t, 3>& ids) {
-    for (size_t index = 0; index < 3; ++index) {
+    const auto stop_server = [&](size_t index) {
       get_server(ids[index]).crash();
       if (index > 0) run_for(15s);
-    }
+    };
+    for (const size_t index : {0, 1}) stop_server(index);
+    exclude_third_server(*cluster_, [&] { stop_server(2); });
   }
   // All copies in these tests are from one instant, so the rebuild changes nothing.
   void finish_restore() {
@@ -267,6 +269,8 @@ TEST_F(RestoreTest, WritesOfTwoVotersSurviveTheReturnOfTheOthersBetweenTheCopies
   const proto::ShardRecord shard = cluster_->fetch_map().value()->shards(0);
   run_for(1s);
   exclude_three_servers({shard.members(0), shard.members(1), shard.members(2)});
+  request_voter_count(*cluster_, 5);
+  run_for(5s);
   PathClient writer(cluster_->add_client().get_client());
   for (int index = 0; index < kFileCount; ++index)
     ASSERT_OK(cluster_->run_task(writer.write_file(fmt::format("/old{}", index), Buffer("inline"))));

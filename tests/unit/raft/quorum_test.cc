@@ -281,24 +281,5 @@ TEST_F(RaftQuorumTest, StaggeredShutdownKeepsAllVoters) {
   EXPECT_EQ(group_.get_node(0).get_status(group_.now).voters_size(), 5);
 }
 
-TEST_F(RaftQuorumTest, VotersAreExcludedOnlyOnceTwoAreDown) {
-  group_.set_placement({0, 1, 2, 3, 4}, 1);
-  group_.get_node(4).prepare_stop();
-  group_.run_until_idle();
-  EXPECT_FALSE(group_.get_node(4).is_exclusion_pending());
-  set_isolated({4});
-  group_.run_for(10s);
-  EXPECT_EQ(group_.get_node(0).get_status(group_.now).voters_size(), 5);
-  set_isolated({3});
-  group_.run_for(10s);
-  EXPECT_THAT(group_.get_node(0).get_status(group_.now).voters(), ElementsAre(0, 1, 2));
-  for (const uint32_t id : {0, 1, 2}) group_.restart_node(id).set_placement(placement_, 1);
-  EXPECT_EQ(group_.wait_for_leader(), 0);
-  group_.restart_node(4);
-  set_isolated({3, 4}, false);
-  group_.run_for(3s);
-  EXPECT_EQ(group_.get_node(0).get_status(group_.now).voters_size(), 5);
-}
-
 }  // namespace
 }  // namespace hlfs

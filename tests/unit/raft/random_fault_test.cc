@@ -42,6 +42,9 @@ class RandomFaults {
     group_.move_group(select_servers(5));
     ASSERT_NO_FATAL_FAILURE(wait_until_settled());
     check_availability();
+    heal_faults();
+    ASSERT_NO_FATAL_FAILURE(wait_until_settled());
+    check_availability_after_shutdown();
   }
 
  private:
@@ -98,6 +101,24 @@ class RandomFaults {
       group_.crash_server(members[(index + 1 + group_.generate_below(4)) % 5]);
     }
     group_.crash_server(members[index]);
+    wait_for_commits();
+  }
+
+  // The servers stop in any order and at any intervals, possibly during a move, and one does not return.
+  void check_availability_after_shutdown() {
+    run_steps(400);
+    if (group_.generate_below(2) == 0) group_.move_group(select_servers(5));
+    const uint64_t step_limit = group_.generate_below(2) == 0 ? 20 : 300;
+    for (const ServerId id : select_servers(kServerCount)) {
+      run_steps(group_.generate_below(step_limit));
+      group_.crash_server(id);
+    }
+    heal_faults();
+    group_.crash_server(group_.generate_below(kServerCount));
+    wait_for_commits();
+  }
+
+  void wait_for_commits() {
     const LogIndex commit_index = group_.get_commit_index();
     wait_until(600, [&] { return group_.get_commit_index() > commit_index + 10; });
   }
@@ -191,7 +212,7 @@ class RandomFaults {
 TEST(RaftRandomFaultTest, GroupStaysSafeAndAvailable) {
   spdlog::cfg::load_env_levels();
   const ExpectedEvents events{"raft.joined_unconfirmed", "raft.confirmed_by_entry", "raft.voter_excluded",
-                              "raft.recovered_behind_peers"};
+                              "raft.recovered_behind_peers", "raft.passive_voter_excluded"};
   for (const uint64_t seed : list_seeds(300)) {
     RandomFaults(seed).run_faults();
     ASSERT_FALSE(HasFailure()) << "seed=" << seed;

@@ -223,6 +223,7 @@ TEST(FaultSimulationTest, GroupsStaySafeAndConverge) {
   for (const auto& [name, count] : get_event_counts()) {
     // Only an operator causes these.
     if (name == "raft.recovery_forced" || name == "raft.promotion_forced") continue;
+    if (name == "raft.activation_forced") continue;
     if (name == "raft.longest_log_promoted" || name == "replication.diverged_replica_discarded") continue;
     // These faults restore no disk of a sole voter, because an isolated one cannot detect that.
     if (name == "raft.obsolete_sole_voter_detected") continue;
