@@ -5,6 +5,7 @@
 #include "admin/cluster_restore.h"
 #include "common/event_counter.h"
 #include "history/workload/operations.h"
+#include "simulation/campaign/availability_run.h"
 #include "simulation/campaign/delegated_file.h"
 #include "simulation/campaign/fault_injector.h"
 #include "simulation/campaign/leased_directories.h"
@@ -185,22 +186,26 @@ class SeedRun {
   SnapshotWorkload snapshots_{cluster_, {"locks", "delegations", "leases"}};
 };
 
+// Returns the result of both runs. Requires that `first` has passed.
+SeedResult combine_results(const SeedResult& first, SeedResult second, std::string_view second_subject) {
+  if (!second.status) second.status.error().message.insert(0, fmt::format("in the run with {}: ", second_subject));
+  second.trace_hash ^= first.trace_hash;
+  second.event_count += first.event_count;
+  second.simulated_time += first.simulated_time;
+  return second;
+}
+
 }  // namespace
 
 SeedResult run_seed(uint64_t seed) {
   SeedResult result = SeedRun(generate_configuration(seed)).run_phases();
-  const bool has_precopy_run = seed % kSeedsPerPrecopyRun == 2;
-  if (!result.status || (seed % kSeedsPerMoveRun != 0 && !has_precopy_run)) return result;
-  SeedResult move_result =
-      SeedRun(has_precopy_run ? generate_precopy_configuration(seed) : generate_move_configuration(seed)).run_phases();
-  if (!move_result.status) {
-    move_result.status.error().message.insert(
-        0, fmt::format("in the run with {}: ", has_precopy_run ? "a slow precopy" : "slow moves"));
-  }
-  move_result.trace_hash ^= result.trace_hash;
-  move_result.event_count += result.event_count;
-  move_result.simulated_time += result.simulated_time;
-  return move_result;
+  if (!result.status) return result;
+  if (seed % kSeedsPerMoveRun == 0)
+    return combine_results(result, SeedRun(generate_move_configuration(seed)).run_phases(), "slow moves");
+  if (seed % kSeedsPerPrecopyRun == 2)
+    return combine_results(result, SeedRun(generate_precopy_configuration(seed)).run_phases(), "a slow precopy");
+  if (seed % kSeedsPerMoveRun == 3) return combine_results(result, run_availability_seed(seed), "lasting faults");
+  return result;
 }
 
 }  // namespace hlfs
