@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs, pause_processes
 
 hlfs = import_hlfs()
@@ -39,5 +38,4 @@ def test_listing_with_a_slow_holder_delays_writers_briefly(start_cluster):
             time.sleep(0.001)
         lister.result()
         maximum_latency = writer.result()
-    with expect_failure("listing-delays-writers-too-long", is_intermittent=True):
-        assert maximum_latency < 0.4  # 250 ms, and the write itself.
+    assert maximum_latency < 0.4  # 250 ms, and the write itself.

@@ -71,6 +71,24 @@ TEST_F(SlowClusterTest, PolledListingsNeedOneSnapshotAttemptEach) {
   EXPECT_LT(to_seconds(total_latency_) / listing_count_, 2.5);
 }
 
+TEST_F(SlowClusterTest, SlowHolderExtendsNoBarrierOfAnotherHolder) {
+  cluster_.get_network().set_send_delay(cluster_.get_server(7).get_process(), 400ms);
+  Duration maximum_latency{};
+  const auto measure_changes = [&](std::string path) -> Task<> {
+    for (bool exists = false;; exists = !exists) {
+      const Instant start_time = simulator_.get_time();
+      if (exists) EXPECT_OK(co_await second_.unlink(path));
+      if (!exists) EXPECT_OK(co_await second_.create_file(path));
+      maximum_latency = std::max(maximum_latency, simulator_.get_time() - start_time);
+    }
+  };
+  TaskScope changes;
+  changes.spawn(measure_changes(find_path(ShardId{3})));
+  for (int round = 0; round < 2; ++round) EXPECT_OK(run_task(first_.list_directory("/")));
+  EXPECT_GT(count_new_events("listing.shared_snapshot_failed"), 0);
+  EXPECT_LT(to_seconds(maximum_latency), 0.3);
+}
+
 TEST_F(SlowClusterTest, ListingSucceedsIfEachOfItsRequestsDoesInTime) {
   SimulatedClient& machine = cluster_.add_client({.operation_timeout = 1min});
   SimulatedNetwork& network = cluster_.get_network();
