@@ -100,6 +100,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void send_error(uint64_t call_id, const Error& error);
   void start_handler(const RpcHeader& header, Message request, AdmissionTicket ticket);
   void finish_handler(const AdmissionTicket& ticket);
+  IncomingRequests& get_incoming_requests() { return incoming_; }
 
   // Sends a message that has only a header. The connection must be established and open.
   void send_signal(const RpcHeader& header) { connection_->send({encode_rpc_header(header)}); }

@@ -159,6 +159,28 @@ void IncomingRequests::finish_handler(const AdmissionTicket& ticket) {
   remove_transfer(ticket.transfer_id);
 }
 
+IncomingRequests::Transfer* IncomingRequests::find_running_download(uint64_t transfer_id) {
+  const auto entry = transfers_.find(transfer_id);
+  if (entry == transfers_.end() || entry->second.header.has_flag(RpcHeader::kUpload)) return nullptr;
+  return entry->second.stage == Stage::kRunning ? &entry->second : nullptr;
+}
+
+void IncomingRequests::release_budget(uint64_t transfer_id) {
+  Transfer* const transfer = find_running_download(transfer_id);
+  if (transfer == nullptr) return;
+  count_event<"flow.waiting_download_released_budget">();
+  transfer->claim->release_bytes();
+}
+
+void IncomingRequests::reacquire_budget(uint64_t transfer_id, ScopeGuard admission) {
+  Transfer* const transfer = find_running_download(transfer_id);
+  if (transfer == nullptr) return;
+  const size_t index = get_budget_index(transfer->header.traffic_class, /*is_upload=*/false);
+  transfer->claim.emplace(admission_.budgets[index], accounts_[index], transfer->header.byte_count,
+                          [transfer] { transfer->readmission = {}; });
+  if (transfer->claim->is_waiting()) transfer->readmission = std::move(admission);
+}
+
 void IncomingRequests::handle_release(uint64_t call_id) {
   const auto entry = transfers_.find(call_id);
   if (entry == transfers_.end()) return;

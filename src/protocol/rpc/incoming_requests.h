@@ -10,6 +10,7 @@
 #include "rpc/rpc.h"
 #include "rpc/rpc_message.h"
 #include "rpc/transfer_budget.h"
+#include "runtime/synchronization.h"
 
 namespace hlfs {
 
@@ -51,6 +52,9 @@ class IncomingRequests {
   bool is_transfer_call(uint64_t call_id) const { return transfers_.contains(call_id); }
   bool is_background_transfer(uint64_t call_id) const;
   void finish_handler(const AdmissionTicket& ticket);
+  // See IncomingCall. `admission` is destroyed once the transfer is admitted again or has ended.
+  void release_budget(uint64_t transfer_id);
+  void reacquire_budget(uint64_t transfer_id, ScopeGuard admission);
 
   // Call at kFlowTickInterval while has_requests(). Fails if the connection must be closed.
   Status run_tick();
@@ -71,6 +75,7 @@ class IncomingRequests {
     bool is_released = false;
     int tick_count = 0;  // Since its arrival, and again since its handler started.
     std::optional<TransferBudget::Claim> claim;
+    ScopeGuard readmission;  // See reacquire_budget().
 
     bool is_waiting_for_peer() const {
       return !claim->is_waiting() && (stage == Stage::kAwaitingPayload || stage == Stage::kAwaitingRelease);
@@ -78,6 +83,7 @@ class IncomingRequests {
   };
 
   Status add_transfer(const RpcHeader& header, Message request);
+  Transfer* find_running_download(uint64_t transfer_id);
   void handle_credit(Transfer& transfer);
   void start_transfer(Transfer& transfer, Buffer payload);
   void start_metadata_request(const RpcHeader& header, Message request);

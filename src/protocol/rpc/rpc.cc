@@ -43,6 +43,22 @@ bool IncomingCall::is_caller_disconnected() const {
   return channel_->is_disconnected();
 }
 
+void IncomingCall::release_budget() {
+  if (ticket_.transfer_id == 0) return;
+  const SharedStateLock lock;
+  channel_->get_incoming_requests().release_budget(ticket_.transfer_id);
+}
+
+Task<> IncomingCall::reacquire_budget() {
+  if (ticket_.transfer_id == 0) co_return;
+  co_await leave_parallel_phase();
+  const Future<bool> is_admitted;
+  // Another partition may close the connection, which ends the transfer.
+  ScopeGuard admission([is_admitted] { run_serially([is_admitted] { is_admitted.set_value(true); }); });
+  channel_->get_incoming_requests().reacquire_budget(ticket_.transfer_id, std::move(admission));
+  co_await is_admitted.get_value();
+}
+
 void IncomingCall::send_reply(const google::protobuf::MessageLite& response, Buffer payload,
                               std::vector<Buffer> payload_tail) {
   const SharedStateLock lock;

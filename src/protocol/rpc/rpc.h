@@ -103,6 +103,11 @@ class IncomingCall {
   // See Connection::is_disconnected(). Takes a system call.
   bool is_caller_disconnected() const;
 
+  // A handler whose reply has a large payload calls these around a long wait, so that other transfers can use its share
+  // of the budget. They have no effect on other requests. A reply with a payload must follow the second.
+  void release_budget();
+  Task<> reacquire_budget();
+
   // For `payload_tail`, see Message. A background transfer has none.
   void send_reply(const google::protobuf::MessageLite& response, Buffer payload = {},
                   std::vector<Buffer> payload_tail = {});

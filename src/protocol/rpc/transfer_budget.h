@@ -36,13 +36,15 @@ class TransferBudget {
     // Returns the admitted bytes to the budget. The account gets no credit while this claim lives. Returns false if
     // overdue_transfer_bytes is exhausted.
     bool mark_overdue();
+    // Returns the admitted bytes of a download whose handler waits, and holds no payload yet.
+    void release_bytes() { set_state(State::kReleased); }
     // Lowers the budget by the claim's bytes after a slow handler, and otherwise raises it. More admitted bytes than
     // the handlers can pass on would only take the link from the transfers that they await.
     void adapt_budget(bool was_handler_slow);
 
    private:
     friend class TransferBudget;
-    enum class State : uint8_t { kWaiting, kAdmitted, kOverdue };
+    enum class State : uint8_t { kWaiting, kAdmitted, kOverdue, kReleased };
 
     void set_state(State state);
 

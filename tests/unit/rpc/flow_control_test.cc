@@ -63,6 +63,30 @@ class FlowControlTest : public RpcTest {
   std::deque<Peer> peers_;
 };
 
+TEST_F(FlowControlTest, WaitingDownloadsLeaveTheBudgetAndQueueForItAgain) {
+  start_server({.transfer_budget_bytes = size_t{2} * kPayloadBytes});
+  const ExpectedEvents events{"flow.waiting_download_released_budget"};
+  constexpr size_t kCallCount = 6;
+  for (size_t index = 0; index < kCallCount; ++index) {
+    start_call(kHold, "", make_options(kDownload, 1min));
+    ASSERT_TRUE(simulator_.run_until([&] { return held_calls_.size() > index; }, 1s));
+    held_calls_.back().release_budget();
+  }
+  EXPECT_LT(measure_call(kDownload), 100ms);
+
+  std::array<TaskScope, kCallCount> admissions;
+  for (size_t index = 0; index < kCallCount; ++index) admissions[index].spawn(held_calls_[index].reacquire_budget());
+  for (size_t index = 0; index < 3; ++index) {
+    simulator_.run_for(100ms);
+    EXPECT_TRUE(admissions[index].empty());
+    EXPECT_FALSE(admissions[index + 1].empty());  // One connection may fill half of the budget.
+    held_calls_[index].send_reply(Text(), payload_);
+  }
+  scope_.cancel_all();
+  client_.reset();
+  EXPECT_TRUE(simulator_.run_until([&] { return admissions.back().empty(); }, 1s));
+}
+
 class TransferTest : public FlowControlTest, public testing::WithParamInterface<bool> {
  protected:
   const TextMethod method_ = GetParam() ? kUpload : kDownload;
