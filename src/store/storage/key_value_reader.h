@@ -12,6 +12,9 @@ namespace hlfs {
 // A table is the rows with one first key byte.
 inline uint8_t get_table_id(std::string_view key) { return key.empty() ? 0 : key.front(); }
 
+// After a range snapshot with more memory than this, the store writes its buffer, so that the next one needs less.
+inline constexpr size_t kSmallRangeSnapshotBytes = 64 << 10;
+
 // Returns false to end the scan. The views are valid during the call only.
 using RowVisitor = std::function<bool(std::string_view key, std::string_view value)>;
 
@@ -28,6 +31,15 @@ class KeyValueReader {
   virtual void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) const = 0;
   // Returns the current rows as a view that later writes do not change. It must not outlive this reader.
   virtual std::unique_ptr<KeyValueReader> create_snapshot() const = 0;
+
+  struct RangeView {
+    std::unique_ptr<KeyValueReader> rows;
+    size_t memory_bytes = 0;  // Of the rows that it holds in memory.
+  };
+  // The same for reads of begin <= key < end only. The view holds no other row in memory, however long it lives.
+  virtual RangeView create_range_snapshot(std::string_view /*begin*/, std::string_view /*end*/) const {
+    return {create_snapshot()};
+  }
 };
 
 }  // namespace hlfs

@@ -72,6 +72,15 @@ class BufferedStore final : public KeyValueStore {
     layers_.frozen_buffer.index_all_tables();
     return std::make_unique<StoreSnapshot>(generation_, generation_->get_database(), layers_);
   }
+  RangeView create_range_snapshot(std::string_view begin, std::string_view end) const override {
+    RowLayers layers = layers_.copy_range(begin, end);
+    const size_t memory_bytes = layers.active_buffer.get_memory_bytes();
+    if (memory_bytes > kSmallRangeSnapshotBytes && !layers_.active_buffer.empty()) {
+      is_write_out_requested_ = true;
+      work_available_.notify_all();
+    }
+    return {std::make_unique<StoreSnapshot>(generation_, generation_->get_database(), std::move(layers)), memory_bytes};
+  }
 
   void apply(std::span<const RowChange> changes, LogIndex applied_index) override {
     HLFS_CHECK(applied_index >= applied_index_, "applied_index={}, previous {}", applied_index, applied_index_);
@@ -147,7 +156,8 @@ class BufferedStore final : public KeyValueStore {
 
   bool needs_write_out() const {
     if (retry_timer_.is_running()) return false;
-    return frozen_index_ || layers_.active_buffer.get_memory_bytes() >= options_.buffer_bytes;
+    return frozen_index_ || is_write_out_requested_ ||
+           layers_.active_buffer.get_memory_bytes() >= options_.buffer_bytes;
   }
 
   Task<> run_operations() {
@@ -171,6 +181,7 @@ class BufferedStore final : public KeyValueStore {
     if (!is_retry) {
       layers_.frozen_buffer = std::exchange(layers_.active_buffer, {});
       frozen_index_ = applied_index_;
+      is_write_out_requested_ = false;
     }
     auto tables = co_await generation_->write_buffer(layers_.frozen_buffer, *frozen_index_, layers_.tables);
     if (!tables) {
@@ -233,7 +244,8 @@ class BufferedStore final : public KeyValueStore {
   LogIndex durable_index_ = 0;
   mutable QueueHeads queue_heads_;
   std::deque<Operation> operations_;
-  Notifier work_available_;
+  mutable bool is_write_out_requested_ = false;
+  mutable Notifier work_available_;
   Timer retry_timer_;
   TaskScope tasks_;
 };

@@ -39,7 +39,7 @@ std::optional<std::string> RowLayers::get_row(const KeyValueReader& database, st
   for (const WriteBuffer* buffer : {&active_buffer, &frozen_buffer}) {
     if (const RowMap::Entry* entry = buffer->find_entry(key)) return std::optional<std::string>(entry->get_value());
   }
-  return tables->get_row(database, key);
+  return tables ? tables->get_row(database, key) : database.get(key);
 }
 
 void RowLayers::scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
@@ -61,7 +61,22 @@ void RowLayers::scan_rows(const KeyValueReader& database, std::string_view begin
     const bool is_overridden = cursor.get_entry() != nullptr && cursor.get_entry()->get_key() == key;
     return is_overridden ? visit_buffered_row() : visitor(key, value);
   };
-  if (tables->scan_rows(database, begin, end, std::ref(visit_stored_row))) visit_buffered_rows_before(end);
+  bool is_running = true;
+  if (tables) {
+    is_running = tables->scan_rows(database, begin, end, std::ref(visit_stored_row));
+  } else if (begin < end) {
+    database.scan(begin, end, [&](auto key, auto value) { return is_running = visit_stored_row(key, value); });
+  }
+  if (is_running) visit_buffered_rows_before(end);
+}
+
+RowLayers RowLayers::copy_range(std::string_view begin, std::string_view end) const {
+  RowLayers copy;
+  for (BufferCursor cursor(*this, begin, end); const RowMap::Entry* entry = cursor.get_entry(); cursor.advance()) {
+    if (entry->get_key() >= end) break;
+    copy.active_buffer.append_change({entry->get_key(), entry->get_value()});
+  }
+  return copy;
 }
 
 }  // namespace hlfs

@@ -16,12 +16,14 @@ struct RowLayers {
   WriteBuffer active_buffer;
   // Is being written to the database, which therefore has either none or all of its changes.
   WriteBuffer frozen_buffer;
-  // Describes the database without `frozen_buffer`.
+  // Describes the database without `frozen_buffer`. If it is null, reads go to the database.
   std::shared_ptr<const TableCache> tables;
 
   std::optional<std::string> get_row(const KeyValueReader& database, std::string_view key) const;
   void scan_rows(const KeyValueReader& database, std::string_view begin, std::string_view end,
                  const RowVisitor& visitor) const;
+  // Returns a snapshot of begin <= key < end that shares no memory with these layers.
+  RowLayers copy_range(std::string_view begin, std::string_view end) const;
 };
 
 }  // namespace hlfs

@@ -130,6 +130,42 @@ TYPED_TEST(KeyValueStoreTest, RestartKeepsOnlyFlushedRowsAndDestroyNone) {
   EXPECT_TRUE(scan_rows(*store).empty());
 }
 
+TYPED_TEST(KeyValueStoreTest, RangeSnapshotsMatchModel) {
+  const std::string begin =
+      "\x01"
+      "2";
+  const std::string end =
+      "\x80"
+      "1-group-5";
+  ASSERT_OK_AND_ASSIGN(const auto store, open_store(*this));
+  RandomWorkload workload(2);
+  for (int round = 0; round < 200; ++round) {
+    const KeyValueReader::RangeView view = store->create_range_snapshot(begin, end);
+    const std::vector<Row> expected(workload.rows.lower_bound(begin), workload.rows.lower_bound(end));
+    for (int step = 0; step < 23; ++step) {
+      if (step % 10 == 0) this->run_task(sleep_for(this->get_runtime(), 200us));
+      workload.apply_changes(*store);
+    }
+    ASSERT_EQ(scan_rows(*view.rows, begin, end), expected);
+  }
+}
+
+TYPED_TEST(KeyValueStoreTest, RangeSnapshotHoldsOnlyTheBufferedRowsOfItsRange) {
+  ASSERT_OK_AND_ASSIGN(const auto store, open_store(*this, {}));
+  put_row(*store, "a", std::string(1 << 20, 'v'));
+  put_row(*store, "b", "small");
+  put_row(*store, "c", std::string(1 << 20, 'v'));
+  EXPECT_LT(store->create_range_snapshot("b", "c").memory_bytes, 100);
+  EXPECT_GT(store->create_range_snapshot("c", "d").memory_bytes, 1 << 20);
+  // That large snapshot has started a write of the buffer.
+  const uint64_t write_count = get_event_counts().at("store.buffer_written");
+  for (int poll_count = 0; get_event_counts().at("store.buffer_written") == write_count; ++poll_count) {
+    ASSERT_LT(poll_count, 60'000);
+    this->run_task(sleep_for(this->get_runtime(), 1ms));
+  }
+  EXPECT_EQ(store->create_range_snapshot("c", "d").memory_bytes, 0);
+}
+
 TYPED_TEST(KeyValueStoreTest, ReplacementKeepsSnapshotsAndRemovesOtherGenerations) {
   ASSERT_OK_AND_ASSIGN(auto store, open_store(*this));
   put_row(*store, "previous", "1");
