@@ -77,6 +77,7 @@ std::vector<ServerSpecification> SimulatedCluster::start_servers(size_t count) {
     SimulatedProcess& process = add_process(fmt::format("server{}", index), Role::kServer);
     ServerOptions options = options_.server;
     options.shard.creates_wide_directories = options_.creates_wide_directories;
+    options.shard.asserts_scan_limits = true;
     options.shard.step_hook = [this, index](std::string_view step, ShardId shard, FileId file_id) {
       return run_step_hook({step, shard, file_id, index});
     };

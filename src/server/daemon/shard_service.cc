@@ -29,6 +29,7 @@
 #include "rebalance/widening.h"
 #include "routing/methods.h"
 #include "shard/client_records.h"
+#include "shard/request_pacer.h"
 #include "shard/retry_schedule.h"
 #include "shard/shard_history.h"
 #include "snapshot/snapshot_service.h"
@@ -154,7 +155,7 @@ class ShardService::Implementation {
       return call.send_error(
           {ErrorCode::kOverloaded, fmt::format("shard {} has too many uncommitted entries", shard_.id)});
     }
-    requests_.spawn(serve_request(std::move(message), std::move(call)));
+    pacer_.start_request(std::move(message), std::move(call));
   }
 
   LeaseTable& get_leases() { return shard_.leases; }
@@ -315,18 +316,27 @@ class ShardService::Implementation {
     const bool is_reserved = !begin_access(shard_, request, subjects);
     const std::optional<LinkCountOrder::Ticket> ticket =
         enter_link_count_order(shard_, request, get_accessed_file_id(request.message));
-    if (!is_reserved && !ticket) return call_handler(request);
+    if (!is_reserved && !ticket && !is_locked_read(request)) return call_handler(request);
     return call_handler_later(request, is_reserved ? subjects : AccessSubjects(), ticket);
+  }
+
+  bool is_locked_read(const Request& request) {
+    return request.message.has_read() &&
+           !shard_.locks.is_readable(make_inode_lock(FileId{request.message.read().file_id()}));
   }
 
   Task<Status> call_handler_later(Request& request, AccessSubjects reserved_subjects,
                                   std::optional<LinkCountOrder::Ticket> ticket) {
+    const FileId file_id = get_accessed_file_id(request.message);
+    // These waits may be for a paused client or server, which must not stop the reads of other files.
+    if (request.message.has_read()) request.call.release_budget();
     if (!reserved_subjects.empty()) {
       const proto::Prepare* prepare = request.message.has_prepare() ? &request.message.prepare() : nullptr;
       HLFS_CO_TRY(co_await wait_for_reservations(shard_, std::move(reserved_subjects), prepare));
     }
-    if (ticket)
-      HLFS_CO_TRY(co_await wait_for_name_changes(shard_, request, get_accessed_file_id(request.message), *ticket));
+    if (ticket) HLFS_CO_TRY(co_await wait_for_name_changes(shard_, request, file_id, *ticket));
+    if (is_locked_read(request)) HLFS_CO_TRY(co_await shard_.locks.wait_until_readable(make_inode_lock(file_id)));
+    if (request.message.has_read()) co_await request.call.reacquire_budget();
     co_return co_await call_handler(request);
   }
 
@@ -404,7 +414,7 @@ class ShardService::Implementation {
       case Operation::kGetReport:
         return make_ready_task<Status>(handle_get_report(request));
       case Operation::kReadView:
-        return make_ready_task<Status>(handle_read_view(shard_, request));
+        return handle_read_view(shard_, request);
       case Operation::kRewriteViews:
         return handle_rewrite_views(coordinator_, request);
       case Operation::kQueryArrival:
@@ -469,6 +479,10 @@ class ShardService::Implementation {
   Rebalancer rebalancer_;
   SnapshotService snapshots_{shard_, snapshot_preserver_, coordinator_.get_decision_gate(), rebalancer_.get_limits()};
   TaskScope requests_;
+  RequestPacer pacer_{shard_.runtime, shard_.store, shard_.options,
+                      [this](proto::ShardRequest&& message, IncomingCall&& call) {
+                        requests_.spawn(serve_request(std::move(message), std::move(call)));
+                      }};
 };
 
 ShardService::ShardService(Leadership& leadership, RpcEndpoint& rpc, ClientChannels& channels, Router& router,

@@ -1,7 +1,5 @@
 #include "namespace/content.h"
 
-#include <deque>
-
 #include "common/event_counter.h"
 #include "common/sparse_files.h"
 #include "namespace/extent_reader.h"
@@ -11,9 +9,6 @@
 namespace hlfs {
 namespace {
 
-// What one log entry spends on the key and the blobs of a removed block is below this plus the row's size.
-constexpr size_t kBlockRemovalBytes = 32;
-constexpr size_t kRemovalBytesPerBatchRow = 8 << 10;
 static_assert(kBlockBytes % kHoleAlignmentBytes == 0);
 
 // Returns the smallest range that contains `extent` and may adjoin a reported hole.
@@ -39,24 +34,51 @@ void replace_block(Batch& rows, Inode& inode, uint64_t block_index, uint32_t beg
   save_block(rows, std::move(key), old_block, new_block);
 }
 
-void scan_blocks_past_size(Batch& rows, const Inode& inode, const RowVisitor& visitor) {
-  rows.scan(make_block_key(inode.get_id(), get_end_block_index(inode)),
-            make_prefix_end(make_file_key(inode.get_id(), FileRow::kBlock)), visitor);
-}
-
-// Erases up to `block_limit` blocks that fit into one log entry, and records in `inode` whether more remain.
-void erase_blocks_past_size(Shard& shard, Batch& rows, Inode& inode, size_t block_limit) {
+// Visits the blocks from `begin_index` to before `end_index` whose removal fits into one log entry, and at most
+// `block_limit`. Returns the index of the next block, if there is one.
+std::optional<uint64_t> scan_removable_blocks(const Shard& shard, Batch& rows, FileId file_id, uint64_t begin_index,
+                                              uint64_t end_index, size_t block_limit,
+                                              const std::function<void(uint64_t, const proto::Block&)>& visitor) {
   size_t entry_bytes = 0;
-  inode.row.set_has_truncated_blocks(false);
-  scan_blocks_past_size(rows, inode, [&](std::string_view key, std::string_view value) {
-    if (block_limit-- == 0 || entry_bytes >= shard.options.batch_row_count * kRemovalBytesPerBatchRow) {
-      inode.row.set_has_truncated_blocks(true);
+  std::optional<uint64_t> next_index;
+  const auto visit_row = [&](std::string_view key, std::string_view value) {
+    if (block_limit-- == 0 || entry_bytes >= get_removal_limit_bytes(shard.options)) {
+      next_index = parse_block_key(key);
       return false;
     }
-    entry_bytes += value.size() + kBlockRemovalBytes;
-    save_block(rows, std::string(key), parse_row<proto::Block>(value), {});
+    const auto block = parse_row<proto::Block>(value);
+    entry_bytes += count_removal_bytes(block, value.size());
+    visitor(parse_block_key(key), block);
     return true;
-  });
+  };
+  rows.scan(make_block_key(file_id, begin_index), make_block_key(file_id, end_index), visit_row);
+  return next_index;
+}
+
+// Erases up to `block_limit` blocks from `begin_index` on, and records in `inode` whether more remain. Returns the
+// index of the next one.
+std::optional<uint64_t> erase_blocks_past_size(Shard& shard, Batch& rows, Inode& inode, uint64_t begin_index,
+                                               size_t block_limit) {
+  const std::optional<uint64_t> next_index =
+      scan_removable_blocks(shard, rows, inode.get_id(), begin_index, UINT64_MAX, block_limit,
+                            [&](uint64_t index, const proto::Block& block) {
+                              save_block(rows, make_block_key(inode.get_id(), index), block, {});
+                            });
+  inode.row.set_has_truncated_blocks(next_index.has_value());
+  return next_index;
+}
+
+// Advances `offset` within one block. Returns true if it is the result of the seek.
+bool seek_in_block(uint64_t block_index, const proto::Block& block, bool finds_hole, uint64_t& offset) {
+  const uint64_t start = block_index * kBlockBytes;
+  for (const proto::Extent& extent : block.extents()) {
+    const auto [begin, end] = align_extent(extent);
+    if (start + end <= offset) continue;
+    if (!finds_hole) offset = std::max(offset, start + begin);
+    if (!finds_hole || start + begin > offset) return true;
+    offset = start + end;
+  }
+  return false;
 }
 
 Task<Result<Buffer>> read_current_blob(Shard& shard, proto::BlobReference blob, uint32_t offset, uint32_t length) {
@@ -124,54 +146,59 @@ void insert_data(Batch& rows, Inode& inode, uint64_t offset, const StoredData& d
 }
 
 uint64_t remove_data(Shard& shard, Batch& rows, Inode& inode, uint64_t begin, uint64_t end) {
-  end = std::min(end, inode.get_attributes().size());
-  if (begin >= end) return begin;
-  std::deque<std::pair<uint64_t, size_t>> blocks;
-  size_t entry_bytes = 0;
-  uint64_t hole_begin = begin;
-  rows.scan(make_block_key(inode.get_id(), begin / kBlockBytes),
-            make_block_key(inode.get_id(), (end - 1) / kBlockBytes + 1),
-            [&](std::string_view key, std::string_view value) {
-              entry_bytes += blocks.emplace_back(parse_block_key(key), value.size() + kBlockRemovalBytes).second;
-              while (blocks.size() > 1 && entry_bytes > shard.options.batch_row_count * kRemovalBytesPerBatchRow) {
-                entry_bytes -= blocks.front().second;
-                blocks.pop_front();
-                hole_begin = blocks.front().first * kBlockBytes;
-              }
-              return true;
-            });
-  for (const auto& [block_index, row_bytes] : blocks) {
-    const auto [first, last] = clip_to_block(block_index, begin, end);
+  const uint64_t data_end = std::min(end, inode.get_attributes().size());
+  if (begin >= data_end) return end;
+  std::vector<uint64_t> block_indexes;
+  const std::optional<uint64_t> next_index = scan_removable_blocks(
+      shard, rows, inode.get_id(), begin / kBlockBytes, (data_end - 1) / kBlockBytes + 1, SIZE_MAX,
+      [&](uint64_t index, const proto::Block& /*block*/) { block_indexes.push_back(index); });
+  for (const uint64_t block_index : block_indexes) {
+    const auto [first, last] = clip_to_block(block_index, begin, data_end);
     replace_block(rows, inode, block_index, first, last, nullptr);
   }
-  return hole_begin;
+  return next_index ? *next_index * kBlockBytes : end;
 }
 
-void resize_data(Shard& shard, Batch& rows, Inode& inode, uint64_t size) {
+std::optional<uint64_t> count_kept_bytes(NamespaceShard& shard, Batch& rows, const Inode& inode, uint64_t size) {
+  const proto::Attributes& attributes = inode.row.attributes();
+  const uint64_t block_count = (size + kBlockBytes - 1) / kBlockBytes;
+  if (block_count >= get_end_block_index(inode)) return attributes.allocated_bytes();
+  if (block_count == 0 || attributes.allocated_bytes() == 0) return 0;
+  if (attributes.allocated_bytes() == attributes.size()) return block_count * kBlockBytes;
+  if (block_count <= get_end_block_index(inode) / 2)
+    return shard.allocations.count_bytes(rows, inode.get_id(), 0, block_count);
+  const std::optional<uint64_t> removed_bytes =
+      shard.allocations.count_bytes(rows, inode.get_id(), block_count, UINT64_MAX);
+  return removed_bytes ? std::optional(attributes.allocated_bytes() - *removed_bytes) : std::nullopt;
+}
+
+void resize_data(Shard& shard, Batch& rows, Inode& inode, uint64_t size, uint64_t kept_bytes) {
   proto::Attributes& attributes = inode.get_attributes();
   const bool removes_data = size < attributes.size() && attributes.allocated_bytes() > 0;
   attributes.set_size(size);
   if (!removes_data) return;
+  attributes.set_allocated_bytes(kept_bytes);
   if (size % kBlockBytes != 0) replace_block(rows, inode, size / kBlockBytes, size % kBlockBytes, kBlockBytes, nullptr);
-  if (size == 0) {
-    attributes.set_allocated_bytes(0);
-  } else {
-    scan_blocks_past_size(rows, inode, [&](std::string_view /*key*/, std::string_view value) {
-      attributes.set_allocated_bytes(attributes.allocated_bytes() -
-                                     count_allocated_bytes(parse_row<proto::Block>(value)));
-      return true;
-    });
-  }
   // The client waits for this entry, so it has at most one batch of rows, including the inode.
-  erase_blocks_past_size(shard, rows, inode, shard.options.batch_row_count - 1);
+  erase_blocks_past_size(shard, rows, inode, get_end_block_index(inode), shard.options.batch_row_count - 1);
 }
 
 Task<> delete_truncated_blocks(Shard& shard, Batch& rows, Inode& inode) {
-  count_event<"content.truncated_blocks_deleted">();
-  erase_blocks_past_size(shard, rows, inode, SIZE_MAX);
-  inode.save(rows);
-  rows.propose_writes();
-  co_await rows.wait_until_committed();
+  const uint64_t data_version = inode.row.attributes().data_version();
+  // A scan from the size would pass the tombstones of all earlier steps again.
+  std::optional<uint64_t> next_index = get_end_block_index(inode);
+  while (true) {
+    count_event<"content.truncated_blocks_deleted">();
+    next_index = erase_blocks_past_size(shard, rows, inode, *next_index, SIZE_MAX);
+    inode.save(rows);
+    rows.propose_writes();
+    co_await rows.wait_until_committed();
+    if (!next_index) co_return;
+    Result<Inode> current = co_await wait_for_writable_inode(shard, rows, inode.get_id());
+    if (!current || !current->row.has_truncated_blocks() || current->row.attributes().data_version() != data_version)
+      co_return;
+    inode = std::move(*current);
+  }
 }
 
 std::optional<Buffer> read_inline_content(Batch& rows, const Inode& inode) {
@@ -232,32 +259,28 @@ Task<Status> recall_and_seek(NamespaceShard& shard, Request& request) {
 Task<Status> handle_seek(Shard& shard, Request& request) {
   const proto::Seek& message = request.message.seek();
   const FileId file_id{message.file_id()};
-  HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, file_id));
-  HLFS_CO_TRY(check_regular_file(inode));
-  const proto::Attributes& attributes = inode.get_attributes();
-  if (message.offset() >= attributes.size()) co_return make_error(ErrorCode::kPastEndOfFile);
-  if (attributes.allocated_bytes() == attributes.size()) {
-    request.reply.mutable_seek()->set_offset(message.finds_hole() ? attributes.size() : message.offset());
+  uint64_t offset = message.offset();
+  std::string cursor = make_block_key(file_id, offset / kBlockBytes);
+  for (;; co_await sleep_for(shard.runtime, 0s)) {
+    HLFS_CO_TRY_ASSIGN(Inode inode, co_await wait_for_readable_inode(shard, request.rows, file_id));
+    HLFS_CO_TRY(check_regular_file(inode));
+    const proto::Attributes& attributes = inode.get_attributes();
+    if (message.offset() >= attributes.size()) co_return make_error(ErrorCode::kPastEndOfFile);
+    if (attributes.allocated_bytes() == attributes.size()) {
+      request.reply.mutable_seek()->set_offset(message.finds_hole() ? attributes.size() : message.offset());
+      co_return Status{};
+    }
+    bool is_found = false;
+    request.rows.scan_page(
+        cursor, make_block_key(file_id, get_end_block_index(inode)), [&](std::string_view key, std::string_view value) {
+          is_found = seek_in_block(parse_block_key(key), parse_row<proto::Block>(value), message.finds_hole(), offset);
+          return !is_found;
+        });
+    if (!is_found && !cursor.empty()) continue;
+    if (!is_found && !message.finds_hole()) co_return make_error(ErrorCode::kPastEndOfFile);
+    request.reply.mutable_seek()->set_offset(std::min(offset, attributes.size()));
     co_return Status{};
   }
-  uint64_t offset = message.offset();
-  bool is_found = false;
-  request.rows.scan(make_block_key(file_id, offset / kBlockBytes), make_block_key(file_id, get_end_block_index(inode)),
-                    [&](std::string_view key, std::string_view value) {
-                      const uint64_t start = parse_block_key(key) * kBlockBytes;
-                      const auto block = parse_row<proto::Block>(value);
-                      for (const proto::Extent& extent : block.extents()) {
-                        const auto [begin, end] = align_extent(extent);
-                        if (is_found || start + end <= offset) continue;
-                        is_found = !message.finds_hole() || start + begin > offset;
-                        if (!message.finds_hole()) offset = std::max(offset, start + begin);
-                        if (!is_found) offset = start + end;
-                      }
-                      return !is_found;
-                    });
-  if (!is_found && !message.finds_hole()) co_return make_error(ErrorCode::kPastEndOfFile);
-  request.reply.mutable_seek()->set_offset(std::min(offset, attributes.size()));
-  co_return Status{};
 }
 
 }  // namespace hlfs

@@ -31,14 +31,20 @@ Task<Result<StoredData>> store_data(Shard& shard, Buffer data);
 // Puts `data` at `offset`, within one block, and updates the size and allocated_bytes of `inode`.
 void insert_data(Batch& rows, Inode& inode, uint64_t offset, const StoredData& data);
 
-// Makes [begin, end) a hole. One log entry holds a bounded number of blocks: with more, it removes only the last ones.
-// Returns the offset from which the range is now a hole, which is `begin` if it has finished.
+// A log entry removes no further row beyond this sum of count_removal_bytes().
+inline size_t get_removal_limit_bytes(const ShardOptions& options) { return options.batch_row_count * (2 << 10); }
+// Makes [begin, end) a hole. One log entry holds a bounded number of blocks: with more, it removes only the first ones.
+// Returns the offset up to which the range is now a hole, which is `end` if it has finished.
 uint64_t remove_data(Shard& shard, Batch& rows, Inode& inode, uint64_t begin, uint64_t end);
 
-// Sets the size in one log entry. The blocks past it, beyond the first batch, become truncated blocks.
-// This function, insert_data() and remove_data() require an inode without truncated blocks.
-void resize_data(Shard& shard, Batch& rows, Inode& inode, uint64_t size);
-// Deletes the truncated blocks that fit into one log entry, and waits for that entry. `inode` is then outdated.
+// Returns the allocated bytes of the blocks that begin below `size`. If counting them takes more than one step, returns
+// nullopt, and the caller suspends and calls it again.
+std::optional<uint64_t> count_kept_bytes(NamespaceShard& shard, Batch& rows, const Inode& inode, uint64_t size);
+// Sets the size in one log entry. The blocks past it, beyond the first batch, become truncated blocks. `kept_bytes` is
+// from count_kept_bytes(). Those two functions, insert_data() and remove_data() require an inode without such blocks.
+void resize_data(Shard& shard, Batch& rows, Inode& inode, uint64_t size, uint64_t kept_bytes);
+// Deletes truncated blocks, in one log entry after another, until none is left or the file has changed. `inode` is then
+// outdated.
 Task<> delete_truncated_blocks(Shard& shard, Batch& rows, Inode& inode);
 // Returns the index of the first block that lies entirely past the size.
 inline uint64_t get_end_block_index(const Inode& inode) {

@@ -6,6 +6,51 @@
 #include "namespace/widening_triggers.h"
 
 namespace hlfs {
+namespace {
+
+// A handoff never splits a bucket, and refuses more entries than fit into one log entry.
+constexpr size_t kHandoffScanRowLimit = 1 << 16;
+
+size_t get_bucket_limit(const ShardOptions& options, bool is_temporary_name) {
+  const size_t limit = options.maximum_bucket_entry_count;
+  // The final name of a full bucket's temporary names must still fit.
+  return is_temporary_name ? limit : limit + std::min(limit / 8, SIZE_MAX - limit);
+}
+
+BucketSizes* find_bucket_sizes(NamespaceShard& shard, FileId directory_id, const proto::Range& range) {
+  BucketSizes* const sizes = shard.bucket_sizes.find(directory_id);
+  return sizes != nullptr && sizes->entries_version == range.entries_version() ? sizes : nullptr;
+}
+
+// Stops counting at the higher limit of a bucket.
+size_t count_bucket_entries(NamespaceShard& shard, Batch& rows, FileId directory_id, Bucket bucket) {
+  const proto::Range range = Batch(shard.store).peek<proto::Range>(make_range_key(directory_id)).value();
+  BucketSizes* sizes = find_bucket_sizes(shard, directory_id, range);
+  if (sizes != nullptr && sizes->entry_counts.contains(bucket)) {
+    rows.contains(make_range_key(directory_id));  // Adds the dependency of a scan.
+    return sizes->entry_counts[bucket];
+  }
+  const size_t limit = get_bucket_limit(shard.options, /*is_temporary_name=*/false);
+  size_t entry_count = 0;
+  rows.scan(
+      make_bucket_key(directory_id, bucket), make_bucket_key(directory_id, bucket + 1),
+      [&](std::string_view /*key*/, std::string_view /*value*/) { return ++entry_count < limit; }, limit);
+  if (entry_count < limit / 128) return entry_count;
+  count_event<"entry.large_bucket_scanned">();
+  if (sizes == nullptr) sizes = &shard.bucket_sizes.insert(directory_id, {range.entries_version()});
+  return sizes->entry_counts[bucket] = entry_count;
+}
+
+void update_bucket_size(const ShardOptions& options, Bucket bucket, int delta, BucketSizes& sizes) {
+  const auto found = sizes.entry_counts.find(bucket);
+  if (found == sizes.entry_counts.end() || delta == 0) return;
+  // A count at the limit may be too low.
+  const bool is_exact = found->second < get_bucket_limit(options, /*is_temporary_name=*/false);
+  found->second += delta;
+  if (!is_exact || found->second == 0) sizes.entry_counts.erase(found);
+}
+
+}  // namespace
 
 Result<EntryAddress> EntryAddress::create(const proto::NameReference& name) {
   HLFS_TRY(validate_name(name.name()));
@@ -61,17 +106,10 @@ Task<Result<LockGuard>> lock_entry(NamespaceShard& shard, Batch& rows, const Ent
   }
 }
 
-Status check_bucket_capacity(const Shard& shard, Batch& rows, const EntryAddress& address) {
-  const std::string_view name = parse_entry_name(address.key);
-  size_t limit = shard.options.maximum_bucket_entry_count;
-  // The final name of a full bucket's temporary names must still fit.
-  if (!has_random_suffix(name)) limit += std::min(limit / 8, SIZE_MAX - limit);
+Status check_bucket_capacity(NamespaceShard& shard, Batch& rows, const EntryAddress& address) {
+  const size_t limit = get_bucket_limit(shard.options, has_random_suffix(parse_entry_name(address.key)));
   if (rows.peek<proto::Range>(make_range_key(address.directory_id))->entry_count() < limit) return {};
-  const Bucket bucket = get_bucket(address.hash);
-  size_t entry_count = 0;
-  rows.scan(make_bucket_key(address.directory_id, bucket), make_bucket_key(address.directory_id, bucket + 1),
-            [&](std::string_view /*key*/, std::string_view /*value*/) { return ++entry_count < limit; });
-  if (entry_count < limit) return {};
+  if (count_bucket_entries(shard, rows, address.directory_id, get_bucket(address.hash)) < limit) return {};
   count_event<"entry.bucket_full">();
   return make_error(ErrorCode::kNoSpace,
                     "directory_id={} has the maximum of {} names in the hash bucket of this name; all names "
@@ -92,11 +130,17 @@ void change_entry(NamespaceShard& shard, Batch& rows, const EntryAddress& addres
     rows.erase(address.key);
   }
   if (old_entry) update_placement(shard, rows, FileId{old_entry->file_id()}, -1);
-  range->set_entry_count(range->entry_count() + int{new_entry != nullptr} - int{old_entry.has_value()});
+  const int entry_count_delta = int{new_entry != nullptr} - int{old_entry.has_value()};
+  range->set_entry_count(range->entry_count() + entry_count_delta);
   if (range->is_narrow() && new_entry != nullptr) range->set_added_entry_count(range->added_entry_count() + 1);
   range->set_modified_time(std::max(range->modified_time(), time));
   range->set_change_index(add_recovery_offset(shard, rows.get_next_index()));
+  BucketSizes* const sizes = find_bucket_sizes(shard, address.directory_id, *range);
   record_changed_entries(shard, rows, address.directory_id, *range);
+  if (sizes != nullptr) {
+    sizes->entries_version = range->entries_version();
+    update_bucket_size(shard.options, get_bucket(address.hash), entry_count_delta, *sizes);
+  }
   save_range(rows, address.directory_id, *range);
 }
 
@@ -110,8 +154,10 @@ void scan_buckets(Batch& rows, FileId directory_id, const BucketSet& buckets, co
   if (rows.get_or_default<proto::Range>(make_range_key(directory_id)).entry_count() == 0) return;
   bool is_running = true;
   for (const BucketRun& run : buckets.get_runs()) {
-    rows.scan(make_bucket_key(directory_id, run.begin), make_bucket_key(directory_id, run.end),
-              [&](std::string_view key, std::string_view value) { return is_running = visitor(key, value); });
+    rows.scan(
+        make_bucket_key(directory_id, run.begin), make_bucket_key(directory_id, run.end),
+        [&](std::string_view key, std::string_view value) { return is_running = visitor(key, value); },
+        kHandoffScanRowLimit);
     if (!is_running) return;
   }
 }

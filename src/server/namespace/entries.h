@@ -38,7 +38,7 @@ Task<Result<LockGuard>> lock_entry(NamespaceShard& shard, Batch& rows, const Ent
                                    LockOwner owner);
 
 // Fails with kNoSpace if a new entry at `address` would make its bucket too large for a handoff.
-Status check_bucket_capacity(const Shard& shard, Batch& rows, const EntryAddress& address);
+Status check_bucket_capacity(NamespaceShard& shard, Batch& rows, const EntryAddress& address);
 
 // Writes or removes an entry, with the range's count and time and the placement of the files concerned.
 void change_entry(NamespaceShard& shard, Batch& rows, const EntryAddress& address, const proto::Entry* new_entry,

@@ -42,6 +42,11 @@ uint64_t count_inline_bytes(const proto::Block& block) {
   return byte_count;
 }
 
+size_t count_removal_bytes(const proto::Block& block, size_t row_bytes) {
+  constexpr size_t kBytesPerExtent = 2 << 10;
+  return std::max(row_bytes, kBytesPerExtent * block.extents_size());
+}
+
 bool is_same_blob(const proto::BlobReference& left, const proto::BlobReference& right) {
   return left.id().term() == right.id().term() && left.id().sequence() == right.id().sequence();
 }

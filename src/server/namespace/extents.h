@@ -20,6 +20,9 @@ uint64_t count_allocated_bytes(const proto::Block& block);
 uint64_t count_inline_bytes(const proto::Block& block);
 // Returns each blob of `block` once.
 std::vector<proto::BlobReference> collect_blobs(const proto::Block& block);
+// Returns the share of one log entry that the removal of `block`, whose row has `row_bytes`, takes. A small row counts
+// for more than its size, because a snapshot adds reads and rows for each block and blob.
+size_t count_removal_bytes(const proto::Block& block, size_t row_bytes);
 bool is_same_blob(const proto::BlobReference& left, const proto::BlobReference& right);
 
 // Stores `new_block` under `key`, and deletes the blobs that only `old_block` references.

@@ -24,12 +24,12 @@ Status validate_query(const proto::ViewQuery& query) {
 }
 
 // A move changes the ids of blobs, and nothing else in a block.
-uint64_t compute_digest(Batch& rows, FileId file_id, FileRow kind) {
+Task<uint64_t> compute_digest(const Shard& shard, Batch& rows, FileId file_id, FileRow kind) {
   uint64_t digest = 0;
   const auto add_bytes = [&](std::string_view bytes) {
     digest = XXH3_64bits_withSeed(bytes.data(), bytes.size(), digest);
   };
-  rows.scan_prefix(make_file_key(file_id, kind), [&](std::string_view key, std::string_view value) {
+  const auto add_row = [&](std::string_view key, std::string_view value) {
     add_bytes(key);
     if (kind == FileRow::kBlock) {
       auto block = parse_row<proto::Block>(value);
@@ -41,8 +41,12 @@ uint64_t compute_digest(Batch& rows, FileId file_id, FileRow kind) {
       add_bytes(value);
     }
     return true;
-  });
-  return digest;
+  };
+  std::string cursor = make_file_key(file_id, kind);
+  for (const std::string end = make_prefix_end(cursor);; co_await sleep_for(shard.runtime, 0s)) {
+    rows.scan_page(cursor, end, add_row);
+    if (cursor.empty()) co_return digest;
+  }
 }
 
 // Omits what writes and links change, so that a busy file does not make every rewrite fail.
@@ -72,10 +76,6 @@ proto::FileView::Copy read_copy(Batch& rows, const proto::Inode& row, bool inclu
       return copy.first_names_size() < kReportedNameCount;
     });
   }
-  if (includes_content) {
-    copy.set_content_digest(compute_digest(rows, file_id, FileRow::kBlock));
-    copy.set_xattr_digest(compute_digest(rows, file_id, FileRow::kXattr));
-  }
   return copy;
 }
 
@@ -95,7 +95,7 @@ void read_range(const Shard& shard, Batch& rows, const proto::ViewQuery& query, 
   });
 }
 
-proto::FileView read_view(const Shard& shard, Batch& rows, const proto::ViewQuery& query) {
+proto::FileView read_view_without_digests(const Shard& shard, Batch& rows, const proto::ViewQuery& query) {
   const FileId file_id{query.file_id()};
   proto::FileView view;
   if (file_id == 0) {
@@ -122,6 +122,21 @@ proto::FileView read_view(const Shard& shard, Batch& rows, const proto::ViewQuer
   }
   if (query.has_granted_buckets()) read_range(shard, rows, query, view);
   return view;
+}
+
+// Fails with kConflict if the file changes while its digests are computed. Returns without a suspension after that
+// check.
+Task<Result<proto::FileView>> read_view(const Shard& shard, Batch& rows, const proto::ViewQuery& query) {
+  proto::FileView view = read_view_without_digests(shard, rows, query);
+  if (!query.includes_content() || !view.has_copy()) co_return view;
+  const FileId file_id{query.file_id()};
+  const uint64_t content_digest = co_await compute_digest(shard, rows, file_id, FileRow::kBlock);
+  const uint64_t xattr_digest = co_await compute_digest(shard, rows, file_id, FileRow::kXattr);
+  if (read_view_without_digests(shard, rows, query).SerializeAsString() != view.SerializeAsString())
+    co_return make_error(ErrorCode::kConflict, "file_id={} has changed during the read of its view", file_id);
+  view.mutable_copy()->set_content_digest(content_digest);
+  view.mutable_copy()->set_xattr_digest(xattr_digest);
+  co_return view;
 }
 
 void rewrite_entries(NamespaceShard& shard, const proto::ViewRewrite& rewrite, Timestamp time, Batch& rows) {
@@ -152,11 +167,15 @@ void rewrite_range(NamespaceShard& shard, const proto::ViewRewrite& rewrite, Bat
 
 void erase_copy(NamespaceShard& shard, Batch& rows, Inode inode) {
   if (!inode.has_name()) {
-    rows.scan_prefix(make_queue_prefix(Queue::kOrphan), [&](std::string_view key, std::string_view /*value*/) {
-      if (parse_queue_key(key).file_id != inode.get_id()) return true;
-      rows.erase(std::string(key));
-      return false;
-    });
+    // Only the repair of a duplicate gets here. The queue has the files that were unlinked within handle_timeout.
+    rows.scan_prefix(
+        make_queue_prefix(Queue::kOrphan),
+        [&](std::string_view key, std::string_view /*value*/) {
+          if (parse_queue_key(key).file_id != inode.get_id()) return true;
+          rows.erase(std::string(key));
+          return false;
+        },
+        kNoScanRowLimit);
   }
   erase_file(shard, rows, inode);
 }
@@ -194,11 +213,12 @@ bool has_changes(const proto::ViewRewrite& rewrite) {
 
 }  // namespace
 
-Status handle_read_view(NamespaceShard& shard, Request& request) {
-  HLFS_TRY(check_administrator(request));
-  HLFS_TRY(validate_query(request.message.read_view()));
-  *request.reply.mutable_view() = read_view(shard, request.rows, request.message.read_view());
-  return {};
+Task<Status> handle_read_view(NamespaceShard& shard, Request& request) {
+  HLFS_CO_TRY(check_administrator(request));
+  HLFS_CO_TRY(validate_query(request.message.read_view()));
+  HLFS_CO_TRY_ASSIGN(*request.reply.mutable_view(),
+                     co_await read_view(shard, request.rows, request.message.read_view()));
+  co_return Status{};
 }
 
 Task<Status> handle_rewrite_views(Coordinator& coordinator, Request& request) {
@@ -240,7 +260,8 @@ Task<Result<PreparedAction>> prepare_rewrite(NamespaceShard& shard, const proto:
   if (changes_directory) prepared.lease_revocation = co_await shard.leases.revoke(file_id);
   HLFS_CO_TRY_ASSIGN(prepared.locks, co_await shard.locks.acquire(get_rewrite_locks(query), owner));
   if (query.has_granted_buckets()) shard.ranges.discard_pending_copies(file_id);
-  if (read_view(shard, rows, query).SerializeAsString() != rewrite.expected().SerializeAsString())
+  HLFS_CO_TRY_ASSIGN(const proto::FileView view, co_await read_view(shard, rows, query));
+  if (view.SerializeAsString() != rewrite.expected().SerializeAsString())
     co_return make_error(ErrorCode::kStaleEntry, "the rows of file_id={} on shard {} have changed", file_id, shard.id);
   co_return prepared;
 }

@@ -10,7 +10,7 @@
 
 namespace hlfs {
 
-Status handle_read_view(NamespaceShard& shard, Request& request);
+Task<Status> handle_read_view(NamespaceShard& shard, Request& request);
 Task<Status> handle_rewrite_views(Coordinator& coordinator, Request& request);
 
 // The action ViewRewrite; see ActionHandler.

@@ -65,10 +65,13 @@ Failure refuse_stale_layout(ShardId holder, const proto::Attributes& directory) 
 
 Grants read_grants(Batch& rows, FileId directory_id) {
   Grants grants;
-  rows.scan_prefix(make_file_key(directory_id, FileRow::kGrant), [&](std::string_view key, std::string_view value) {
-    grants.emplace(parse_grant_key(key), parse_row<proto::BucketRuns>(value));
-    return true;
-  });
+  rows.scan_prefix(
+      make_file_key(directory_id, FileRow::kGrant),
+      [&](std::string_view key, std::string_view value) {
+        grants.emplace(parse_grant_key(key), parse_row<proto::BucketRuns>(value));
+        return true;
+      },
+      kBucketCount);
   return grants;
 }
 

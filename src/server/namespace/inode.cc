@@ -158,10 +158,13 @@ void remove_name(Shard& shard, Batch& rows, Inode& inode, const proto::NameRefer
   if (inode.has_name()) return inode.save(rows);
   if (inode.is_directory()) {
     inode.row.set_grant_version(inode.row.grant_version() + 1);
-    rows.scan_prefix(make_file_key(file_id, FileRow::kGrant), [&](std::string_view key, std::string_view /*value*/) {
-      rows.erase(std::string(key));
-      return true;
-    });
+    rows.scan_prefix(
+        make_file_key(file_id, FileRow::kGrant),
+        [&](std::string_view key, std::string_view /*value*/) {
+          rows.erase(std::string(key));
+          return true;
+        },
+        kBucketCount);
   }
   inode.save(rows);
   rows.enqueue(Queue::kOrphan, {rows.get_next_index(), file_id});

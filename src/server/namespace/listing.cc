@@ -60,11 +60,32 @@ void ListingService::restart_expiry(uint64_t listing_id, Duration timeout) {
   listings_.at(listing_id).expiry_timer.start(timeout, [this, listing_id] { listings_.erase(listing_id); });
 }
 
+Result<ListingService::Listing*> ListingService::add_listing(Batch& rows, uint64_t listing_id, FileId directory_id,
+                                                             bool has_more_pages) {
+  if (listings_.size() >= kMaximumListingCount)
+    return make_error(ErrorCode::kOverloaded, "shard {} has {} open listings", shard_.id, listings_.size());
+  std::unique_ptr<RangeSnapshot> snapshot;
+  if (has_more_pages)
+    snapshot = std::make_unique<RangeSnapshot>(rows, make_bucket_key(directory_id, 0),
+                                               make_bucket_key(directory_id, kBucketCount));
+  const size_t byte_count = snapshot ? snapshot->get_memory_bytes() : 0;
+  // A large snapshot makes the store write its buffer, so the retry needs a small one. Half of the budget is kept for
+  // those, and slow clients then block no other listing.
+  const size_t budget_bytes =
+      shard_.options.listing_memory_bytes / get_shards_per_server(*shard_.router.get_maps().get_map());
+  if (memory_bytes_ + byte_count > budget_bytes / (byte_count > kSmallRangeSnapshotBytes ? 2 : 1)) {
+    count_event<"listing.memory_budget_exceeded">();
+    return make_error(ErrorCode::kOverloaded, "the open listings of shard {} hold {} bytes", shard_.id, memory_bytes_);
+  }
+  Listing& listing = listings_.try_emplace(listing_id, shard_, directory_id).first->second;
+  listing.snapshot = std::move(snapshot);
+  memory_bytes_ += byte_count;
+  listing.memory_charge = ScopeGuard([this, byte_count] { memory_bytes_ -= byte_count; });
+  return &listing;
+}
+
 Task<Status> ListingService::handle_begin(Request& request) {
   const FileId directory_id{request.message.begin_listing().directory_id()};
-  if (listings_.size() >= kMaximumListingCount) {
-    co_return make_error(ErrorCode::kOverloaded, "shard {} has {} open listings", shard_.id, listings_.size());
-  }
   ScopeGuard barrier_share;
   const Duration barrier_duration = request.message.begin_listing().barrier_ms() * 1ms;
   if (barrier_duration > 0s) {
@@ -86,24 +107,22 @@ Task<Status> ListingService::handle_begin(Request& request) {
     count_event<"listing.served_by_one_request">();
   }
 
-  const uint64_t listing_id = shard_.runtime.generate_random();
-  Listing& listing = listings_.try_emplace(listing_id, shard_, directory_id).first->second;
-  listing.barrier_share = std::move(barrier_share);
-  listing.reader_count = request.message.begin_listing().reader_count();
-  restart_expiry(listing_id, needs_confirmation ? kConfirmationTimeout : shard_.options.listing_timeout);
-  const std::string begin = make_bucket_key(directory_id, 0);
-  std::string end = make_bucket_key(directory_id, kBucketCount);
   if (barrier_duration > 0s) {
     request.reply.mutable_page()->set_has_more(range.entry_count() > 0);
   } else if (range.entry_count() > 0) {
-    request.rows.scan(begin, end, make_page_builder(*request.reply.mutable_page()));
+    request.rows.scan(make_bucket_key(directory_id, 0), make_bucket_key(directory_id, kBucketCount),
+                      make_page_builder(*request.reply.mutable_page()));
   }
-  if (request.reply.page().has_more())
-    listing.snapshot = std::make_unique<RangeSnapshot>(request.rows, begin, std::move(end));
+  const uint64_t listing_id = shard_.runtime.generate_random();
+  HLFS_CO_TRY_ASSIGN(Listing* const listing,
+                     add_listing(request.rows, listing_id, directory_id, request.reply.page().has_more()));
+  listing->barrier_share = std::move(barrier_share);
+  listing->reader_count = request.message.begin_listing().reader_count();
+  restart_expiry(listing_id, needs_confirmation ? kConfirmationTimeout : shard_.options.listing_timeout);
   request.reply.mutable_page()->set_listing_id(listing_id);
   request.reply.mutable_page()->set_entries_version(range.entries_version());
   request.reply.mutable_page()->set_timeout_ms(shard_.options.listing_timeout / 1ms);
-  if (!needs_confirmation && !listing.snapshot) listings_.erase(listing_id);
+  if (!needs_confirmation && !listing->snapshot) listings_.erase(listing_id);
   co_return Status{};
 }
 
@@ -124,16 +143,14 @@ Status ListingService::handle_confirm(Request& request) {
   return make_expired_error(listing_id);
 }
 
-void ListingService::restore_snapshot(Request& request) {
+Status ListingService::restore_snapshot(Request& request) {
   const proto::ContinueListing& message = request.message.continue_listing();
   const FileId directory_id{message.directory_id()};
   const auto range = request.rows.get<proto::Range>(make_range_key(directory_id));
-  if (!range || range->entries_version() != message.entries_version() || listings_.size() >= kMaximumListingCount)
-    return;
+  if (!range || range->entries_version() != message.entries_version()) return {};
+  HLFS_TRY(add_listing(request.rows, message.listing_id(), directory_id, /*has_more_pages=*/true));
   count_event<"listing.snapshot_restored">();
-  listings_.try_emplace(message.listing_id(), shard_, directory_id).first->second.snapshot =
-      std::make_unique<RangeSnapshot>(request.rows, make_bucket_key(directory_id, 0),
-                                      make_bucket_key(directory_id, kBucketCount));
+  return {};
 }
 
 Status ListingService::handle_continue(Request& request) {
@@ -143,7 +160,7 @@ Status ListingService::handle_continue(Request& request) {
     if (found != listings_.end() && found->second.finish_reader(message)) listings_.erase(found);
     return {};
   }
-  if (!listings_.contains(message.listing_id())) restore_snapshot(request);
+  if (!listings_.contains(message.listing_id())) HLFS_TRY(restore_snapshot(request));
   const auto found = listings_.find(message.listing_id());
   if (found == listings_.end() || !found->second.snapshot) return make_expired_error(message.listing_id());
   Listing& listing = found->second;

@@ -43,6 +43,7 @@ class ListingService {
     FileId directory_id;
     ChangeWatch watch;
     std::unique_ptr<RangeSnapshot> snapshot;  // Only if there is more than one page.
+    ScopeGuard memory_charge;                 // Of `snapshot`.
     uint32_t reader_count = 0;
     std::set<uint32_t> finished_readers;
     ScopeGuard barrier_share;
@@ -52,11 +53,14 @@ class ListingService {
   Task<ScopeGuard> join_barrier(FileId directory_id, Duration timeout);
   Task<> run_barrier(FileId directory_id, std::shared_ptr<Barrier> barrier, Duration timeout);
   RowVisitor make_page_builder(proto::ListingPage& page) const;
-  void restore_snapshot(Request& request);
+  // Adds the listing, with a snapshot if `has_more_pages`. Fails with kOverloaded.
+  Result<Listing*> add_listing(Batch& rows, uint64_t listing_id, FileId directory_id, bool has_more_pages);
+  Status restore_snapshot(Request& request);
   void restart_expiry(uint64_t listing_id, Duration timeout);
 
   NamespaceShard& shard_;
   boost::unordered_map<FileId, std::shared_ptr<Barrier>> barriers_;
+  size_t memory_bytes_ = 0;  // Of all snapshots.
   boost::unordered_map<uint64_t, Listing> listings_;
   TaskScope tasks_;
 };

@@ -36,8 +36,9 @@ void LockRows::load_until_conflict(const proto::FileLock* requested) {
     return unloaded_lock_count_ > 0 &&
            std::none_of(locks_.locks().begin() + loaded_count, locks_.locks().end(), is_conflict);
   };
+  // ShardOptions::maximum_lock_count bounds these rows.
   rows_.scan(make_shared_locks_key(file_id_, next_client_id_),
-             make_prefix_end(make_file_key(file_id_, FileRow::kLocks)), load_row);
+             make_prefix_end(make_file_key(file_id_, FileRow::kLocks)), load_row, count_locks() + 1);
 }
 
 std::optional<LockConflict> LockRows::find_conflict(const proto::FileLock& requested) {

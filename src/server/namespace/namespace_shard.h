@@ -1,6 +1,7 @@
 #pragma once
 
 #include "namespace/active_moves.h"
+#include "namespace/allocation_counter.h"
 #include "namespace/link_count_order.h"
 #include "namespace/range_acquirer.h"
 #include "namespace/running_writes.h"
@@ -13,6 +14,12 @@
 
 namespace hlfs {
 
+// The entry counts of a directory's large buckets, so that no new name needs a long scan.
+struct BucketSizes {
+  uint64_t entries_version = 0;  // They are outdated unless the directory's range has this one.
+  std::map<Bucket, size_t> entry_counts;
+};
+
 // Adds what the file system's operations keep in memory for one term. Code that needs only rows and locks takes a
 // Shard.
 struct NamespaceShard : Shard {
@@ -24,6 +31,7 @@ struct NamespaceShard : Shard {
         leases(runtime, rpc, leadership, stable_directories, options.directory_lease_duration,
                may_have_directories() || Batch(store).contains(kRenewalMarkerKey)),
         handles(runtime, rpc, leadership, options.handle_timeout) {
+    store.set_asserts_scan_limits(options.asserts_scan_limits);
     if (may_have_directories())
       accesses.record_inherited_leases(leadership.get_predecessor_contact_time() + options.directory_lease_duration);
   }
@@ -38,6 +46,8 @@ struct NamespaceShard : Shard {
   ActiveMoves active_moves;
   LinkCountOrder link_count_order{runtime};
   RunningWrites running_writes;
+  AllocationCounter allocations{runtime, store};
+  HintCache<FileId, BucketSizes> bucket_sizes{1024};
   WideningTriggers widening{*this};
 
  private:

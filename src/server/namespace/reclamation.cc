@@ -14,21 +14,27 @@ constexpr int kStagingTimeoutFactor = 3;
 
 bool erase_file_rows(Shard& shard, Batch& rows, FileId file_id, std::string* cursor) {
   size_t row_count = 0;
+  size_t entry_bytes = 0;
+  bool has_more = false;
   const std::string prefix = make_file_prefix(file_id);
   const std::string begin = cursor != nullptr ? std::max(*cursor, prefix) : prefix;
   rows.scan(begin, make_prefix_end(prefix), [&](std::string_view key, std::string_view value) {
     if (cursor != nullptr) *cursor = key;
     const FileRow kind = parse_file_row_kind(key);
     if (kind == FileRow::kInode) return true;
-    if (++row_count > shard.options.batch_row_count) return false;
+    has_more = ++row_count > shard.options.batch_row_count || entry_bytes >= get_removal_limit_bytes(shard.options);
+    if (has_more) return false;
     if (kind == FileRow::kBlock) {
-      save_block(rows, std::string(key), parse_row<proto::Block>(value), {});
+      const auto block = parse_row<proto::Block>(value);
+      entry_bytes += count_removal_bytes(block, value.size());
+      save_block(rows, std::string(key), block, {});
     } else {
+      entry_bytes += value.size();
       rows.erase(std::string(key));
     }
     return true;
   });
-  return row_count <= shard.options.batch_row_count;
+  return !has_more;
 }
 
 void erase_inode(NamespaceShard& shard, Batch& rows, Inode& inode) {

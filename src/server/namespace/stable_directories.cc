@@ -92,10 +92,14 @@ Task<> StableDirectories::expire_unused_rows() {
   while (true) {
     co_await sleep_for(shard_.runtime, kExpiryInterval);
     std::vector<FileId> unused_ids;
-    Batch(shard_.store).scan_prefix(prefix, [&](std::string_view key, std::string_view /*value*/) {
-      if (!used_ids_.contains(parse_file_id(key))) unused_ids.push_back(parse_file_id(key));
-      return true;
-    });
+    for (std::string cursor = prefix; !cursor.empty(); co_await sleep_for(shard_.runtime, 0s)) {
+      Batch(shard_.store)
+          .scan_page(cursor, make_prefix_end(prefix), [&](std::string_view key, std::string_view /*value*/) {
+            if (!used_ids_.contains(parse_file_id(key))) unused_ids.push_back(parse_file_id(key));
+            return true;
+          });
+    }
+    std::erase_if(unused_ids, [this](FileId id) { return used_ids_.contains(id); });
     used_ids_ = {};
     for (const FileId directory_id : unused_ids) co_await expire_row(directory_id);
   }

@@ -333,7 +333,7 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
 
 Task<Status> handle_punch_hole(NamespaceShard& shard, Compactor& compactor, Request& request) {
   const proto::PunchHole& message = request.message.punch_hole();
-  const uint64_t begin = std::min(message.offset(), kMaximumFileBytes);
+  uint64_t begin = std::min(message.offset(), kMaximumFileBytes);
   uint64_t end = begin + std::min(message.length(), kMaximumFileBytes);
   HLFS_CO_TRY(co_await recall_before_removal(shard, request, FileId{message.file_id()}, begin, end));
   Status compaction_status;
@@ -361,7 +361,9 @@ Task<Status> handle_punch_hole(NamespaceShard& shard, Compactor& compactor, Requ
     }
     remove_privileges(message.privilege_removal(), inode);
     fence_earlier_writes(shard, request, inode, begin, end);
-    end = remove_data(shard, request.rows, inode, begin, end);
+    // Later steps must not follow a writer that extends the file.
+    end = std::clamp(inode.get_attributes().size(), begin, end);
+    begin = remove_data(shard, request.rows, inode, begin, end);
     if (end == begin) {
       record_content_change(shard, request, inode);
       commit_inode(shard, request, inode);
@@ -390,14 +392,20 @@ Task<Status> handle_set_attributes(NamespaceShard& shard, Request& request) {
       lease_revocation = co_await shard.leases.revoke(file_id);
       continue;
     }
+    const uint64_t old_size = inode.get_attributes().size();
+    const uint64_t new_size = std::max(message.has_size() ? message.size() : old_size, message.minimum_size());
+    const std::optional<uint64_t> kept_bytes = count_kept_bytes(shard, request.rows, inode, new_size);
+    if (!kept_bytes) {
+      request.reservation.reset();
+      co_await sleep_for(shard.runtime, 0s);
+      continue;
+    }
     if (needs_confirmation(shard, request)) {
       HLFS_CO_TRY(co_await confirm_sender(shard, request));
       continue;
     }
-    const uint64_t old_size = inode.get_attributes().size();
-    const uint64_t new_size = std::max(message.has_size() ? message.size() : old_size, message.minimum_size());
     if (message.has_size()) fence_earlier_writes(shard, request, inode, message.size(), kEndOfFileOffset);
-    resize_data(shard, request.rows, inode, new_size);
+    resize_data(shard, request.rows, inode, new_size, *kept_bytes);
     if (message.has_size() || new_size != old_size) {
       record_content_change(shard, request, inode);
     } else {

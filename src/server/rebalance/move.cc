@@ -235,14 +235,12 @@ Task<Status> Move::copy_rows() {
       admission_ = {};
       admission_ = co_await limits_.admit_move(destination_, kStagingRequestCost, /*is_continuation=*/true);
     }
-    rows_.scan(std::exchange(cursor, {}), end, [&](std::string_view key, std::string_view value) {
+    rows_.scan_page(cursor, end, [&](std::string_view key, std::string_view value) {
       // A later round copies a changed row. The scan would otherwise follow a growing file without end.
       // That round may exceed the bandwidth limit, so the blocks below initial_size are never left to it.
       const bool is_initial_block = parse_file_row_kind(key) == FileRow::kBlock &&
                                     parse_block_key(key) * kBlockBytes < initial_size && remaining_block_count-- > 0;
-      if (!is_initial_block && changed_keys_.contains(std::string(key))) return true;
-      if (!add_staged_row(key, value)) cursor = make_next_key(key);
-      return cursor.empty();
+      return (!is_initial_block && changed_keys_.contains(std::string(key))) || add_staged_row(key, value);
     });
     HLFS_CO_TRY(co_await send_staged_rows(false));
   }

@@ -42,6 +42,10 @@ struct ShardOptions {
   size_t listing_page_size = 1024;
   size_t batch_row_count = 256;       // For one handoff, one staging request and one deletion step.
   size_t row_cache_bytes = 32 << 20;  // On the leader. Divided by n with 4n shards per server.
+  // For the rows that open listings keep in memory. Divided by the shards per server.
+  size_t listing_memory_bytes = 256 << 20;
+  // A scan that exceeds its limit ends the process, instead of only counting an event. Every simulation sets it.
+  bool asserts_scan_limits = false;
 
   // Awaited at each step of a protocol, so that a test can force a race or a crash there. The steps are
   // "precopy.selected", "precopy.found" (at the destination), "move.selected", "move.staged", "move.locked",

@@ -1,7 +1,15 @@
 #include "shard/shard_store.h"
 
+#include "common/event_counter.h"
+
 namespace hlfs {
 namespace {
+
+// A server whose steps keep taking over 8 ms counts as slow, and transfers its leaderships.
+constexpr size_t kPageRowCount = 256;
+constexpr size_t kPageBytes = 256 << 10;
+// Finding a row takes about as long as parsing this many bytes.
+constexpr size_t kWorkBytesPerRow = 256;
 
 // Overlays the rows from `pending` on, which is the first pending row with key >= `begin`.
 template <class Iterator>
@@ -40,21 +48,34 @@ Task<> ShardStore::shrink_idle_cache(Runtime& runtime) {
   }
 }
 
-ScopeGuard ShardStore::track_file_writes(FileId file_id, std::set<std::string>& changed_keys) {
-  HLFS_CHECK(tracked_files_.emplace(file_id, &changed_keys).second, "file_id={} is already tracked", file_id);
-  return ScopeGuard([this, file_id] { tracked_files_.erase(file_id); });
+ScopeGuard ShardStore::observe_file_writes(FileId file_id, WriteObserver observer) {
+  return ScopeGuard(
+      [this, entry = write_observers_.emplace(file_id, std::move(observer))] { write_observers_.erase(entry); });
 }
 
+ScopeGuard ShardStore::track_file_writes(FileId file_id, std::set<std::string>& changed_keys) {
+  return observe_file_writes(
+      file_id, [&changed_keys](const std::string& key, const auto& /*value*/) { changed_keys.insert(key); });
+}
+
+void ShardStore::count_work(size_t value_bytes) { work_bytes_ += kWorkBytesPerRow + value_bytes; }
+
 void ShardStore::add_pending_write(std::string key, RowVersion version) {
-  if (!tracked_files_.empty() && is_file_key(key)) {
-    if (const auto tracked = tracked_files_.find(parse_file_id(key)); tracked != tracked_files_.end()) {
-      tracked->second->insert(key);
-    }
+  if (!write_observers_.empty() && is_file_key(key)) {
+    for (auto [entry, end] = write_observers_.equal_range(parse_file_id(key)); entry != end; ++entry)
+      entry->second(key, version.value);
   }
+  count_work(version.value ? version.value->size() : 0);
   cache_.add_pending_write(std::move(key), std::move(version));
 }
 
 const std::optional<std::string>& Batch::read_row(std::string_view key, LogIndex& dependency) {
+  const std::optional<std::string>& value = find_row(key, dependency);
+  store_.count_work(value ? value->size() : 0);
+  return value;
+}
+
+const std::optional<std::string>& Batch::find_row(std::string_view key, LogIndex& dependency) {
   if (view_ != nullptr) return store_.uncached_row_ = view_->get_row(key);
   if (const auto written = writes_.find(key); written != writes_.end()) return written->second;
   if (const RowVersion* row = store_.cache_.find_row(key)) {
@@ -66,11 +87,40 @@ const std::optional<std::string>& Batch::read_row(std::string_view key, LogIndex
   return store_.cache_.insert_applied_row(key, std::move(value)).value;
 }
 
-void Batch::scan(std::string_view begin, std::string_view end, const RowVisitor& visitor) {
-  if (view_ != nullptr) return view_->scan_rows(begin, end, visitor);
+template <class Visitor>
+void Batch::scan_keys(std::string_view begin, std::string_view end, size_t row_limit, Visitor visitor) {
+  size_t row_count = 0;
+  const auto visit_key = [&](std::string_view key, std::optional<std::string_view> value) {
+    if (row_count++ == row_limit) {
+      HLFS_CHECK(!store_.asserts_scan_limits_, "a scan of table '{}' exceeds row_limit={}", key.front(), row_limit);
+      count_event<"shard.scan_limit_exceeded">();
+    }
+    store_.count_work(value.value_or("").size());
+    return visitor(key, value);
+  };
+  if (view_ != nullptr) return view_->scan_keys(begin, end, std::ref(visit_key));
   const RowCache::SortedRows& pending_rows = store_.cache_.sort_pending_rows(begin, end);
-  scan_merged(pending_rows.lower_bound(begin), pending_rows.end(), store_.leadership_.get_rows(), begin, end, visitor,
-              dependency_);
+  scan_merged(pending_rows.lower_bound(begin), pending_rows.end(), store_.leadership_.get_rows(), begin, end,
+              std::ref(visit_key), dependency_);
+}
+
+void Batch::scan(std::string_view begin, std::string_view end, const RowVisitor& visitor, size_t row_limit) {
+  scan_keys(begin, end, row_limit, [&](std::string_view key, std::optional<std::string_view> value) {
+    return !value || visitor(key, *value);
+  });
+}
+
+void Batch::scan_page(std::string& cursor, std::string_view end, const RowVisitor& visitor) {
+  size_t row_count = 0;
+  size_t byte_count = 0;
+  scan_keys(std::exchange(cursor, {}), end, kPageRowCount,
+            [&](std::string_view key, std::optional<std::string_view> value) {
+              byte_count += value.value_or("").size();
+              const bool is_running =
+                  (!value || visitor(key, *value)) && ++row_count < kPageRowCount && byte_count < kPageBytes;
+              if (!is_running) cursor = make_next_key(key);
+              return is_running;
+            });
 }
 
 bool Batch::contains_prefix(std::string_view prefix) {
@@ -121,13 +171,19 @@ void Batch::propose_command(Urgency urgency, bool is_determined) {
   dependency_ = index;
 }
 
-RangeSnapshot::RangeSnapshot(Batch& rows, std::string_view begin, std::string end)
-    : end_(std::move(end)), applied_rows_(rows.store_.leadership_.get_rows().create_snapshot()) {
+RangeSnapshot::RangeSnapshot(Batch& rows, std::string_view begin, std::string end) : end_(std::move(end)) {
+  const Leadership& leadership = rows.store_.leadership_;
+  KeyValueReader::RangeView view = leadership.get_rows().create_range_snapshot(begin, end_);
+  applied_rows_ = std::move(view.rows);
+  memory_bytes_ = view.memory_bytes;
+  rows.store_.cache_.release_applied_writes(leadership.get_applied_index());
   const RowCache::SortedRows& pending_rows = rows.store_.cache_.sort_pending_rows(begin, end_);
   for (auto row = pending_rows.lower_bound(begin); row != pending_rows.end() && row->key < end_; ++row) {
     pending_rows_.push_back({static_cast<const RowVersion&>(*row), row->key});
     rows.dependency_ = std::max(rows.dependency_, row->dependency);
+    memory_bytes_ += sizeof(PendingRow) + row->key.size() + (row->value ? row->value->size() : 0);
   }
+  rows.store_.count_work(memory_bytes_);
 }
 
 void RangeSnapshot::scan_from(std::string_view begin, const RowVisitor& visitor) const {

@@ -35,12 +35,21 @@ Message parse_row(std::string_view value) {
 
 class Batch;
 
+// A scan blocks its server's event loop, and a leader that is silent for a second is deposed. So no scan may visit more
+// rows than this, unless its caller names another limit. Longer work uses Batch::scan_page() and suspends in between.
+inline constexpr size_t kScanRowLimit = 4096;
+// For the scans that cannot suspend and that no option bounds. Each use says what keeps it short.
+inline constexpr size_t kNoScanRowLimit = SIZE_MAX;
+
+// Also gets the keys that only later states have, without a value.
+using KeyVisitor = std::function<bool(std::string_view key, const std::optional<std::string>& value)>;
+
 // The rows of a shard at an earlier time.
 class RowView {
  public:
   virtual ~RowView() = default;
   virtual std::optional<std::string> get_row(std::string_view key) const = 0;
-  virtual void scan_rows(std::string_view begin, std::string_view end, const RowVisitor& visitor) const = 0;
+  virtual void scan_keys(std::string_view begin, std::string_view end, const KeyVisitor& visitor) const = 0;
 };
 
 class ShardStore {
@@ -49,6 +58,10 @@ class ShardStore {
 
   // Returns the cache's memory whenever the shard is idle. Never ends.
   Task<> shrink_idle_cache(Runtime& runtime);
+  // Runs while a write is proposed, when a new Batch still reads the former value of `key`.
+  using WriteObserver = std::function<void(const std::string& key, const std::optional<std::string>& value)>;
+  // Until the guard is destroyed, calls `observer` for every written 'F' row of `file_id`.
+  ScopeGuard observe_file_writes(FileId file_id, WriteObserver observer);
   // Until the guard is destroyed, adds the key of every written 'F' row of `file_id` to `changed_keys`.
   ScopeGuard track_file_writes(FileId file_id, std::set<std::string>& changed_keys);
   // `hook` may add writes to each batch that is proposed.
@@ -57,12 +70,18 @@ class ShardStore {
   void set_snapshot_hook(std::function<void(Batch&)> hook) { snapshot_hook_ = std::move(hook); }
   // Is notified when an item is added to `queue`.
   Notifier& get_queue_notifier(Queue queue) { return queue_notifiers_.at(static_cast<size_t>(queue)); }
+  // See ShardOptions::asserts_scan_limits.
+  void set_asserts_scan_limits(bool value) { asserts_scan_limits_ = value; }
+  // Measures the processor time of all batches so far: the bytes of the rows that they have read or written, and a
+  // constant for each row.
+  uint64_t get_work_bytes() const { return work_bytes_; }
 
  private:
   friend class Batch;
   friend class RangeSnapshot;
 
   void add_pending_write(std::string key, RowVersion version);
+  void count_work(size_t value_bytes);
 
   Leadership& leadership_;
   RowCache cache_;
@@ -70,7 +89,9 @@ class ShardStore {
   std::function<void(Batch&)> snapshot_hook_;
   std::optional<std::string> uncached_row_;
   google::protobuf::RepeatedPtrField<proto::RowWrite> spare_writes_;  // Cleared messages, which a batch reuses.
-  boost::unordered_flat_map<FileId, std::set<std::string>*> tracked_files_;
+  std::multimap<FileId, WriteObserver> write_observers_;
+  bool asserts_scan_limits_ = false;
+  uint64_t work_bytes_ = 0;
   std::array<Notifier, 16> queue_notifiers_;
 };
 
@@ -108,10 +129,14 @@ class Batch {
     return read_row(key, ignored_dependency).has_value();
   }
   // Does not see this batch's own writes. `visitor` may write to the batch, but not propose it.
-  void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor);
-  void scan_prefix(std::string_view prefix, const RowVisitor& visitor) {
-    scan(prefix, make_prefix_end(prefix), visitor);
+  // It must end the scan within `row_limit` rows.
+  void scan(std::string_view begin, std::string_view end, const RowVisitor& visitor, size_t row_limit = kScanRowLimit);
+  void scan_prefix(std::string_view prefix, const RowVisitor& visitor, size_t row_limit = kScanRowLimit) {
+    scan(prefix, make_prefix_end(prefix), visitor, row_limit);
   }
+  // Scans from `cursor`, but ends after a bounded number of rows and bytes. Advances `cursor` past the visited rows, or
+  // clears it if none is left.
+  void scan_page(std::string& cursor, std::string_view end, const RowVisitor& visitor);
   bool contains_prefix(std::string_view prefix);
   std::optional<QueueItem> find_first_item(Queue queue);
 
@@ -159,6 +184,10 @@ class Batch {
   }
   // The result is valid until the next read or write.
   const std::optional<std::string>& read_row(std::string_view key, LogIndex& dependency);
+  const std::optional<std::string>& find_row(std::string_view key, LogIndex& dependency);
+  // Calls visitor(key, optional value). A value is absent only in a view; see KeyVisitor.
+  template <class Visitor>
+  void scan_keys(std::string_view begin, std::string_view end, size_t row_limit, Visitor visitor);
   void propose_command(Urgency urgency, bool is_determined);
 
   ShardStore& store_;
@@ -175,6 +204,7 @@ class RangeSnapshot {
   RangeSnapshot(Batch& rows, std::string_view begin, std::string end);
 
   void scan_from(std::string_view begin, const RowVisitor& visitor) const;
+  size_t get_memory_bytes() const { return memory_bytes_; }
 
  private:
   struct PendingRow : RowVersion {
@@ -184,6 +214,7 @@ class RangeSnapshot {
   std::string end_;
   std::vector<PendingRow> pending_rows_;
   std::unique_ptr<KeyValueReader> applied_rows_;
+  size_t memory_bytes_ = 0;
 };
 
 }  // namespace hlfs

@@ -122,16 +122,17 @@ Task<Status> BlobRelocator::offer_blobs(FileId file_id, std::optional<ShardId> d
     if (destination) request.set_source_shard(shard_.id);
     uint64_t copied_bytes = 0;
     Batch rows(shard_.store);
-    rows.scan(std::exchange(cursor, {}), end, [&](std::string_view key, std::string_view value) {
+    rows.scan_page(cursor, end, [&](std::string_view /*key*/, std::string_view value) {
       auto row = parse_row<proto::RetainedBlob>(value);
       if (!owns_blob(row)) return true;
       if (destination) copied_bytes += row.blob().size();
       *request.add_blobs() = std::move(row);
-      if (copied_bytes >= kBlockBytes || std::cmp_greater_equal(request.blobs_size(), shard_.options.batch_row_count))
-        cursor = make_next_key(key);
-      return cursor.empty();
+      return copied_bytes < kBlockBytes && std::cmp_less(request.blobs_size(), shard_.options.batch_row_count);
     });
-    if (request.blobs().empty()) break;
+    if (request.blobs().empty()) {
+      if (!cursor.empty()) co_await sleep_for(shard_.runtime, 0s);
+      continue;
+    }
     if (destination) co_await limits_.bandwidth.charge_bytes(copied_bytes, Duration::max());
     if (limits_.is_paused()) co_return make_error(ErrorCode::kConflict, "the rebalance is paused");
     co_await rows.wait_until_committed(Urgency::kDeferred);

@@ -201,12 +201,7 @@ RowValue SnapshotView::get_row(std::string_view key) const {
   return Batch(store_).get_bytes(key);
 }
 
-void SnapshotView::scan_rows(std::string_view begin, std::string_view end, const RowVisitor& visitor) const {
-  scan_keys(begin, end, [&](std::string_view key, const RowValue& value) { return !value || visitor(key, *value); });
-}
-
-void SnapshotView::scan_keys(std::string_view begin, std::string_view end,
-                             const std::function<bool(std::string_view key, const RowValue& value)>& visitor) const {
+void SnapshotView::scan_keys(std::string_view begin, std::string_view end, const KeyVisitor& visitor) const {
   if (!has_table(begin)) return;
   Batch rows(store_);
   std::deque<LayerCursor> cursors;  // In the order of their precedence.

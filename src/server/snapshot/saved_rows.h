@@ -52,10 +52,7 @@ class SnapshotView final : public RowView {
       : store_(store), saved_rows_(saved_rows), snapshot_id_(snapshot_id) {}
 
   RowValue get_row(std::string_view key) const override;
-  void scan_rows(std::string_view begin, std::string_view end, const RowVisitor& visitor) const override;
-  // Also visits the keys that only later states have, without a value, so that `visitor` can bound the work.
-  void scan_keys(std::string_view begin, std::string_view end,
-                 const std::function<bool(std::string_view key, const RowValue& value)>& visitor) const;
+  void scan_keys(std::string_view begin, std::string_view end, const KeyVisitor& visitor) const override;
 
  private:
   bool has_table(std::string_view key) const;

@@ -19,10 +19,15 @@ std::vector<uint32_t> list_participants(std::span<const proto::IntentReference> 
 template <class Record>
 std::vector<Record> read_records(Shard& shard, std::string_view prefix) {
   std::vector<Record> records;
-  Batch(shard.store).scan_prefix(prefix, [&](std::string_view /*key*/, std::string_view value) {
-    records.push_back(parse_row<Record>(value));
-    return true;
-  });
+  // These rows belong to running transactions, and the service must not start without their locks.
+  Batch(shard.store)
+      .scan_prefix(
+          prefix,
+          [&](std::string_view /*key*/, std::string_view value) {
+            records.push_back(parse_row<Record>(value));
+            return true;
+          },
+          kNoScanRowLimit);
   return records;
 }
 

@@ -24,19 +24,28 @@ bool is_fenced(Batch& rows, const proto::TransactionId& transaction_id) {
 
 Participant::Participant(Shard& shard, ActionHandler& actions, ChangeWatchers& entry_watchers)
     : shard_(shard), actions_(actions), entry_watchers_(entry_watchers), query_timer_(shard.runtime) {
-  Batch(shard.store).scan_prefix(kIntentPrefix, [this](std::string_view /*key*/, std::string_view value) {
-    count_event<"transaction.intent_restored">();
-    auto intent = parse_row<proto::Intent>(value);
-    LockGuard locks = shard_.locks.restore(actions_.get_locks(intent.action()),
-                                           make_lock_owner(intent.transaction_id(), intent.priority()));
-    hold_intent(std::move(intent), std::move(locks), 1, Instant::min());
-    return true;
-  });
-  Batch(shard.store).scan_prefix(kMarkerPrefix, [this](std::string_view /*key*/, std::string_view value) {
-    count_event<"transaction.marker_restored">();
-    track_transaction(parse_row<proto::TransactionId>(value), shard_.runtime.get_time() + kMarkerQueryDelay);
-    return true;
-  });
+  // These rows belong to running transactions, and the service must not start without their locks.
+  Batch(shard.store)
+      .scan_prefix(
+          kIntentPrefix,
+          [this](std::string_view /*key*/, std::string_view value) {
+            count_event<"transaction.intent_restored">();
+            auto intent = parse_row<proto::Intent>(value);
+            LockGuard locks = shard_.locks.restore(actions_.get_locks(intent.action()),
+                                                   make_lock_owner(intent.transaction_id(), intent.priority()));
+            hold_intent(std::move(intent), std::move(locks), 1, Instant::min());
+            return true;
+          },
+          kNoScanRowLimit);
+  Batch(shard.store)
+      .scan_prefix(
+          kMarkerPrefix,
+          [this](std::string_view /*key*/, std::string_view value) {
+            count_event<"transaction.marker_restored">();
+            track_transaction(parse_row<proto::TransactionId>(value), shard_.runtime.get_time() + kMarkerQueryDelay);
+            return true;
+          },
+          kNoScanRowLimit);
   if (!transactions_.empty()) query_timer_.start(0s, [this] { query_overdue_intents(); });
 }
 

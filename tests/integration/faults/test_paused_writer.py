@@ -5,7 +5,6 @@ import time
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs, pause_processes
 from mount_support import requires_fuse
 from test_faults_late_changes import start_library_job
@@ -37,5 +36,4 @@ def test_paused_writer_delays_no_read_of_another_file(start_cluster):
             assert files[0].read(BLOCK_BYTES) == bytes(BLOCK_BYTES)
             duration = time.monotonic() - start_time
         assert all(read.result() for read in reads)
-    with expect_failure("paused-writer-blocks-unrelated-reads", is_intermittent=True):
-        assert duration < 1
+    assert duration < 1

@@ -63,6 +63,31 @@ TEST_F(ListingTest, OpenListingIgnoresLaterRemovals) {
   EXPECT_ERROR(run_task(first_.get_client().open_listing(directory_id_)), ErrorCode::kNotFound);
 }
 
+class ListingMemoryTest : public ClientFixture {
+ protected:
+  ListingMemoryTest()
+      : ClientFixture(
+            {.server_count = 1,
+             .server = {.cluster_id = 1,
+                        .shard = {.listing_page_size = 16, .listing_memory_bytes = 4 * kSmallRangeSnapshotBytes}}}) {}
+};
+
+TEST_F(ListingMemoryTest, ListingsBeyondTheBudgetWaitForTheStoreAndKeepTheirSnapshots) {
+  constexpr size_t kAddedCount = 250;  // Their entries take more than kSmallRangeSnapshotBytes.
+  std::vector<std::unique_ptr<DirectoryListing>> listings;
+  for (size_t round = 0; round < 5; ++round) {
+    for (size_t index = 0; index < kAddedCount; ++index)
+      ASSERT_OK(run_task(first_.create_file(fmt::format("/{:0>250}", round * kAddedCount + index))));
+    ASSERT_OK_AND_ASSIGN(listings.emplace_back(), run_task(second_.get_client().open_listing(kRootId)));
+  }
+  EXPECT_GE(count_new_events("listing.memory_budget_exceeded"), 3);
+  for (size_t round = 0; round < listings.size(); ++round) {
+    size_t entry_count = 0;
+    while (const size_t page_size = run_task(listings[round]->read_page()).value().size()) entry_count += page_size;
+    EXPECT_EQ(entry_count, (round + 1) * kAddedCount);
+  }
+}
+
 TEST_F(ListingTest, ListingOfUnchangedDirectorySurvivesLeaderChange) {
   ASSERT_OK_AND_ASSIGN(const auto listing, run_task(first_.get_client().open_listing(directory_id_)));
   cluster_.get_server(1).crash();

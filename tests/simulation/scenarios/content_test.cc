@@ -1,5 +1,6 @@
 // Scenarios 13 to 16: content and attributes.
 #include "history/content.h"
+#include "admin/snapshot_admin.h"
 #include "cluster_map/map_queries.h"
 
 #include "shard/shard.h"
@@ -81,7 +82,7 @@ TEST_P(MigrationScenario, HoleThatTakesSeveralLogEntriesRacesMove) {
             generate_content(1, 60).substr(0, 40) + std::string(20, '\0'));
 }
 
-// A file whose blocks take about 6 log entries to delete.
+// A file whose blocks take many log entries to delete.
 class TruncationScenario : public Scenario {
  protected:
   static constexpr uint64_t kBlockCount = 8000;
@@ -118,6 +119,48 @@ TEST_P(TruncationScenario, TruncatedBlocksAreNeverVisibleAgain) {
   EXPECT_GT(get_event_count("content.truncated_blocks_deleted"), step_count);
   EXPECT_EQ(cluster_.run_task(file->seek(kNewSize, SeekTarget::kData)).value_or(0), kOldSize - 60);
   EXPECT_EQ(get_attributes().allocated_bytes(), 121);
+}
+
+// The simulation ends at a scan of more than kScanRowLimit rows.
+TEST_P(TruncationScenario, HolePunchTakesBoundedSteps) {
+  ASSERT_OK_AND_ASSIGN(const auto file, cluster_.run_task(client_.get_client().open_file(file_id_)));
+  ASSERT_OK(cluster_.run_task(file->punch_hole(40, kOldSize - 50)));
+  EXPECT_EQ(get_attributes().allocated_bytes(), 50);
+  EXPECT_EQ(get_attributes().size(), kOldSize);
+}
+
+TEST_P(TruncationScenario, TruncationsCountAllocatedBytesInBoundedSteps) {
+  const ExpectedEvents events{"content.allocation_counted_in_steps"};
+  ASSERT_OK_AND_ASSIGN(const auto file, cluster_.run_task(client_.get_client().open_file(file_id_)));
+  // The first counts the removed blocks, and the second the kept ones.
+  for (const uint64_t block_count : {6500, 1500}) {
+    ASSERT_OK(cluster_.run_task(file->truncate(block_count * kTransferBlockBytes + 25)));
+    EXPECT_EQ(get_attributes().allocated_bytes(), block_count * 60 + 25);
+  }
+}
+
+TEST_P(TruncationScenario, SeekInSnapshotPassesLaterBlocksInBoundedSteps) {
+  ASSERT_OK_AND_ASSIGN(const auto file, cluster_.run_task(client_.get_client().open_file(file_id_)));
+  ASSERT_OK(cluster_.run_task(file->punch_hole(0, kOldSize - 60)));
+  ASSERT_OK(cluster_.run_task(create_snapshot(cluster_.get_admin(), "sparse")));
+  ASSERT_OK(cluster_.run_task(write_blocks(*file, kScanRowLimit + 1)));
+  Client& reader = cluster_.add_client({.snapshot_name = "sparse"}).get_client();
+  ASSERT_OK_AND_ASSIGN(const auto old_file, cluster_.run_task(reader.open_file(file_id_)));
+  EXPECT_EQ(cluster_.run_task(old_file->seek(0, SeekTarget::kData)).value_or(0), kOldSize - 60);
+}
+
+TEST_P(TruncationScenario, ViewDigestsAllBlocksInBoundedSteps) {
+  const auto read_digest = [this] {
+    Router& router = cluster_.get_admin().get_router();
+    ShardCall call = router.make_call(kPeerTimeout);
+    call.request.mutable_read_view()->set_file_id(file_id_);
+    call.request.mutable_read_view()->set_includes_content(true);
+    return cluster_.run_task(router.call_shard(ShardId{1}, call)).value().view().copy().content_digest();
+  };
+  const uint64_t digest = read_digest();
+  EXPECT_EQ(read_digest(), digest);
+  expect_success(make_write(file_id_, kOldSize - 10, 10, 2));
+  EXPECT_NE(read_digest(), digest);
 }
 
 INSTANTIATE_TEST_SUITE_P(, TruncationScenario, testing::Values(Timing{.step = "move.staged"}), get_timing_name);

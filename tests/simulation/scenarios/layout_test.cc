@@ -100,6 +100,17 @@ class SmallBucketScenario : public LargeBucketScenario {
 
 INSTANTIATE_TEST_SUITE_P(, SmallBucketScenario, testing::Values(Timing{.step = "move.staged"}), get_timing_name);
 
+TEST_P(SmallBucketScenario, FullBucketIsScannedOnce) {
+  create_files(8);
+  const uint64_t scan_count = get_event_count("entry.large_bucket_scanned");
+  for (size_t index = 8; index < 20; ++index) {
+    EXPECT_ERROR(execute(make_create(get_name(index))), ErrorCode::kNoSpace);
+    ASSERT_OK(cluster_.run_task(client_.get_client().unlink(get_name(index - 8))));
+    EXPECT_OK(execute(make_create(get_name(index))));
+  }
+  EXPECT_EQ(get_event_count("entry.large_bucket_scanned") - scan_count, 1);
+}
+
 TEST_P(SmallBucketScenario, FullBucketRefusesOrdinaryNames) {
   const auto find_colliding_name = [this](int index) {
     EntryName name{directory_id_, "first"};

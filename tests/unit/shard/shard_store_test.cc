@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "simulator/simulator.h"
+#include "support/expected_events.h"
 #include "support/memory_leadership.h"
 
 namespace hlfs {
@@ -108,6 +109,31 @@ TEST_F(ShardStoreTest, RangeSnapshotIgnoresLaterWrites) {
   Rows rows;
   snapshot.scan_from("b", make_collector(rows));
   EXPECT_THAT(rows, ElementsAre(Pair("b", "2"), Pair("c", "3")));
+}
+
+TEST_F(ShardStoreTest, ScanPastItsLimitIsCountedOrEndsTheProcess) {
+  leadership_.rows.values = {{"a", "1"}, {"b", "2"}, {"c", "3"}};
+  const ExpectedEvents events{"shard.scan_limit_exceeded"};
+  Rows rows;
+  Batch(store_).scan("a", "z", make_collector(rows), /*row_limit=*/2);
+  EXPECT_EQ(rows.size(), 3);
+  store_.set_asserts_scan_limits(true);
+  Batch(store_).scan("a", "z", make_collector(rows), /*row_limit=*/3);
+  EXPECT_DEATH(Batch(store_).scan("a", "z", make_collector(rows), /*row_limit=*/2), "exceeds row_limit=2");
+}
+
+TEST_F(ShardStoreTest, PagesHaveBoundedRowsAndBytesAndCoverTheRange) {
+  for (const size_t value_bytes : {1, 4 << 10}) {
+    for (int index = 0; index < 3000; ++index)
+      leadership_.rows.values[fmt::format("a{}", index)] = std::string(value_bytes, 'v');
+    Rows rows;
+    for (std::string cursor = "a"; !cursor.empty();) {
+      const size_t earlier_count = rows.size();
+      Batch(store_).scan_page(cursor, "b", make_collector(rows));
+      EXPECT_LE(rows.size() - earlier_count, value_bytes == 1 ? 256 : 64);
+    }
+    EXPECT_TRUE(rows == Rows(leadership_.rows.values.begin(), leadership_.rows.values.end()));
+  }
 }
 
 TEST_F(ShardStoreTest, CacheHoldsSmallRowsAndAbsences) {
