@@ -64,23 +64,12 @@ Result<ListingService::Listing*> ListingService::add_listing(Batch& rows, uint64
                                                              bool has_more_pages) {
   if (listings_.size() >= kMaximumListingCount)
     return make_error(ErrorCode::kOverloaded, "shard {} has {} open listings", shard_.id, listings_.size());
-  std::unique_ptr<RangeSnapshot> snapshot;
-  if (has_more_pages)
-    snapshot = std::make_unique<RangeSnapshot>(rows, make_bucket_key(directory_id, 0),
-                                               make_bucket_key(directory_id, kBucketCount));
-  const size_t byte_count = snapshot ? snapshot->get_memory_bytes() : 0;
-  // A large snapshot makes the store write its buffer, so the retry needs a small one. Half of the budget is kept for
-  // those, and slow clients then block no other listing.
-  const size_t budget_bytes =
-      shard_.options.listing_memory_bytes / get_shards_per_server(*shard_.router.get_maps().get_map());
-  if (memory_bytes_ + byte_count > budget_bytes / (byte_count > kSmallRangeSnapshotBytes ? 2 : 1)) {
-    count_event<"listing.memory_budget_exceeded">();
-    return make_error(ErrorCode::kOverloaded, "the open listings of shard {} hold {} bytes", shard_.id, memory_bytes_);
+  std::shared_ptr<const EntrySnapshots::Snapshot> snapshot;
+  if (has_more_pages) {
+    HLFS_TRY_ASSIGN(snapshot, snapshots_.take_snapshot(rows, directory_id));
   }
   Listing& listing = listings_.try_emplace(listing_id, shard_, directory_id).first->second;
   listing.snapshot = std::move(snapshot);
-  memory_bytes_ += byte_count;
-  listing.memory_charge = ScopeGuard([this, byte_count] { memory_bytes_ -= byte_count; });
   return &listing;
 }
 

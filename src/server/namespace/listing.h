@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "namespace/entry_snapshots.h"
 #include "namespace/namespace_shard.h"
 #include "shard/request.h"
 
@@ -42,8 +43,7 @@ class ListingService {
 
     FileId directory_id;
     ChangeWatch watch;
-    std::unique_ptr<RangeSnapshot> snapshot;  // Only if there is more than one page.
-    ScopeGuard memory_charge;                 // Of `snapshot`.
+    std::shared_ptr<const EntrySnapshots::Snapshot> snapshot;  // Only if there is more than one page.
     uint32_t reader_count = 0;
     std::set<uint32_t> finished_readers;
     ScopeGuard barrier_share;
@@ -60,7 +60,8 @@ class ListingService {
 
   NamespaceShard& shard_;
   boost::unordered_map<FileId, std::shared_ptr<Barrier>> barriers_;
-  size_t memory_bytes_ = 0;  // Of all snapshots.
+  EntrySnapshots snapshots_{
+      shard_.store, shard_.options.listing_memory_bytes / get_shards_per_server(*shard_.router.get_maps().get_map())};
   boost::unordered_map<uint64_t, Listing> listings_;
   TaskScope tasks_;
 };

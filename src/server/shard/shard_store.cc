@@ -54,16 +54,19 @@ ScopeGuard ShardStore::observe_file_writes(FileId file_id, WriteObserver observe
 }
 
 ScopeGuard ShardStore::track_file_writes(FileId file_id, std::set<std::string>& changed_keys) {
-  return observe_file_writes(
-      file_id, [&changed_keys](const std::string& key, const auto& /*value*/) { changed_keys.insert(key); });
+  return observe_file_writes(file_id, [&changed_keys](const std::string& key, const auto& /*value*/) {
+    if (is_file_key(key)) changed_keys.insert(key);
+  });
 }
 
 void ShardStore::count_work(size_t value_bytes) { work_bytes_ += kWorkBytesPerRow + value_bytes; }
 
 void ShardStore::add_pending_write(std::string key, RowVersion version) {
-  if (!write_observers_.empty() && is_file_key(key)) {
-    for (auto [entry, end] = write_observers_.equal_range(parse_file_id(key)); entry != end; ++entry)
-      entry->second(key, version.value);
+  if (!write_observers_.empty() && (is_file_key(key) || key.starts_with('E'))) {
+    for (auto [entry, end] = write_observers_.equal_range(parse_file_id(key)); entry != end;) {
+      const WriteObserver observer = (entry++)->second;
+      observer(key, version.value);
+    }
   }
   count_work(version.value ? version.value->size() : 0);
   cache_.add_pending_write(std::move(key), std::move(version));

@@ -60,7 +60,7 @@ class ShardStore {
   Task<> shrink_idle_cache(Runtime& runtime);
   // Runs while a write is proposed, when a new Batch still reads the former value of `key`.
   using WriteObserver = std::function<void(const std::string& key, const std::optional<std::string>& value)>;
-  // Until the guard is destroyed, calls `observer` for every written 'F' row of `file_id`.
+  // Until the guard is destroyed, which `observer` may do, calls it for every written 'E' or 'F' row of `file_id`.
   ScopeGuard observe_file_writes(FileId file_id, WriteObserver observer);
   // Until the guard is destroyed, adds the key of every written 'F' row of `file_id` to `changed_keys`.
   ScopeGuard track_file_writes(FileId file_id, std::set<std::string>& changed_keys);

@@ -58,8 +58,7 @@ def test_one_hole_punch_costs_no_more_than_many_small_ones(start_cluster):
 
     cluster = start_cluster(1, 1, 1)
     block_count = 10_000
-    with expect_failure("hole-punch-is-quadratic", is_intermittent=True):
-        assert measure_punch_ticks(block_count) < 1.5 * measure_punch_ticks(100)
+    assert measure_punch_ticks(block_count) < 1.5 * measure_punch_ticks(100)
 
 
 def test_mount_renews_few_remotely_deleted_files_that_are_not_open(start_cluster):
@@ -83,7 +82,7 @@ def test_unfinished_listings_keep_no_write_buffers(start_cluster):
 
     cluster = start_cluster(1, 0, 1)
     listing_count = 40
-    with contextlib.ExitStack() as stack, expect_failure("listings-pin-server-memory", is_intermittent=True):
+    with contextlib.ExitStack() as stack:
         create_empty_files(cluster, "/results", (f"{index:0200}" for index in range(10_000)))
         for _ in range(20):
             fill_write_buffer()
