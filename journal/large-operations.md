@@ -24,7 +24,7 @@ saw these sizes, and a crash could leave one. Every step also scanned all remain
 It now sets the size and `allocated_bytes` in its first entry, and marks the inode if block rows remain past the size. Reads
 stop at the size anyway. A queue, which follows the mark through moves, deletes the rows. A write or another change first
 finishes that deletion, so a larger size never exposes old data. The alternative, a generation number in every block key,
-would let writes continue at once, but changes every key and every scan for a delay of one log entry per 100 GiB.
+would let writes continue at once, but changes every key and every scan for a delay of one log entry per GiB.
 
-A truncation to a size other than 0 still scans the removed rows once, on the protocol thread, to count their bytes.
+A truncation to a size other than 0 counts the bytes of its rows [in steps](bounded-steps.md).
 A punched hole stays a sequence of entries, like a write of several blocks.

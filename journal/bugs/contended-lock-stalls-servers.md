@@ -7,8 +7,10 @@ Status: open
   leader changes in 30 s. `LOCK_EX` was granted once or twice a second. No call failed, and no lock was lost.
 - **Causes that are removed:** All locks of a file were one row, which each change parsed and logged whole. Each client now has a row for its shared locks, and
   a change logs under 100 bytes beside 3,000 holders. Each change also woke all waiters; it now wakes those that can take their lock.
-- **What remains:** On three cores of a machine with a load average of 300, the test's longest call fell from 6.6 to 2.8 s and its leader changes from 36
-  to 13, in one run each. The servers got about 3 s of CPU time each, so the likely cause is [starvation](cpu-starvation-causes-elections.md) by the test's threads.
-  No run on a quiet machine confirms that. Exclusive locks of disjoint ranges still share one row, and each reads all rows of shared locks.
+- **What remains:** The test's workers and three servers on three cores had 0 and 53 leader changes, and a longest call of 0.1 and 0.6 s. Before a shard [limited its work per iteration](../bounded-steps.md),
+  they had 20 and 36, and 2.2 and 0.9 s. The workers took two thirds of the processor time. Every one of these changes was a transfer by a server that found itself slower than its peers;
+  no leader timed out. That detection was not changed, because it cannot tell these workers from any other program that starves a server.
+- **Range locks:** Exclusive locks of disjoint ranges still share one row. Beside 7,000 of them a change takes about 10 ms, and 200 clients that locked that file delayed other calls by
+  up to 1.3 s, with 9 leader changes. A row for each range was not tried.
 - **Tests:** `LockRowsTest`, `UnlockNotifiesOnlyTheFirstOfManyExclusiveWaiters`, and `test_contended_file_lock.py`, an expected failure.
 - **Cost:** A shared lock writes two rows.

@@ -10,5 +10,4 @@ Status: fixed
 - **Fix.** The merge keeps one cursor for each layer, and reads each row once. A page ends after 1,024 examined names, and names the last skipped one
   for the continuation.
 - **Test.** `SnapshotListingTest.EachRequestExaminesAtMostOnePageOfNames`.
-- **Cost.** A listing takes one request for each 1,024 names that were added later. A seek in a file's snapshot still skips its later extents in one
-  step, in linear time.
+- **Cost.** A listing takes one request for each 1,024 names that were added later.
