@@ -49,4 +49,4 @@ A dense file needs no count, and of a sparse one only the shorter part is counte
 |---|---|
 | Drop the oldest snapshot beyond a budget | Rejected. That listing would fail with `ESTALE` without any fault |
 | Copy only the buffered rows of the range, and refuse new listings beyond a budget | No growth where the directory changes and no row is replaced. But where other files are overwritten, the server still grew by 5.6 MiB per listing, against 7.7 before and 1.3 without listings. The likely cause is the block cache, into which reads load the versions that RocksDB's snapshots keep |
-| The same, but take the snapshot only before the directory's first change | Chosen |
+| The same, but take the snapshot only before the directory's first change | Chosen. 1.2 MiB per listing in that case, as without listings |

@@ -25,5 +25,7 @@ Status: open
 - **Why it is open:** Nothing bounds the wait for a connection. With little processor time, requests still exceed the benchmark's timeout of 60 s.
 - **Cost:** A peer that stops after its ClientHello keeps a handshake slot for 5 s instead of 1 s.
 - **Failed attempts:** Beside fifty loops, dropping only sockets whose client had left gave 3 errors, and also evicting no handshake gave 44 (one run each).
+- **Not tried:** To stop accepting while every connection awaits a reply. Beside nine busy loops on three cores, both cases of the test passed, in 55 and 97 s, so that load
+  gave no failure to compare with.
 - **Tests:** `test_faults_resources.py::test_more_clients_than_descriptors_are_served`; in `TlsNetworkTest`, `OverloadedListenerStartsNoHandshakeCloseToItsTimeout` and
   `DescriptorLimitClosesAnAnsweredClientBeforeAnOlderOneWithoutAnAnswer`.
