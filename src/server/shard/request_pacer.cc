@@ -8,10 +8,10 @@ namespace hlfs {
 constexpr uint64_t kWorkBytesPerBatchRow = 4 << 10;
 
 RequestPacer::RequestPacer(Runtime& runtime, const ShardStore& store, const ShardOptions& options, Handler handler)
-    : store_(store),
+    : runtime_(runtime),
+      store_(store),
       budget_bytes_(options.batch_row_count * kWorkBytesPerBatchRow),
-      handler_(std::move(handler)),
-      timer_(runtime) {}
+      handler_(std::move(handler)) {}
 
 void RequestPacer::run_handler(proto::ShardRequest&& message, IncomingCall&& call) {
   const uint64_t initial_bytes = store_.get_work_bytes();
@@ -22,14 +22,17 @@ void RequestPacer::run_handler(proto::ShardRequest&& message, IncomingCall&& cal
 void RequestPacer::start_request(proto::ShardRequest&& message, IncomingCall&& call) {
   if (waiting_requests_.empty() && has_budget()) return run_handler(std::move(message), std::move(call));
   count_event<"shard.request_postponed">();
-  waiting_requests_.emplace_back(std::move(message), std::move(call));
-  if (!timer_.is_running()) timer_.start(0s, [this] { start_waiting_requests(); });
+  waiting_requests_.spawn(start_later(std::move(message), std::move(call)));
 }
 
-void RequestPacer::start_waiting_requests() {
-  for (work_bytes_ = 0; !waiting_requests_.empty() && has_budget(); waiting_requests_.pop_front())
-    run_handler(std::move(waiting_requests_.front().first), std::move(waiting_requests_.front().second));
-  if (!waiting_requests_.empty()) timer_.start(0s, [this] { start_waiting_requests(); });
+// Each request has its own coroutine, so that none starts between a failed read of rows and the end of the service.
+Task<> RequestPacer::start_later(proto::ShardRequest message, IncomingCall call) {
+  const ScopeGuard permit = co_await queue_.acquire();
+  if (!has_budget()) {
+    co_await sleep_for(runtime_, 0s);
+    work_bytes_ = 0;
+  }
+  run_handler(std::move(message), std::move(call));
 }
 
 }  // namespace hlfs

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 
 #include "proto/shard.pb.h"
@@ -24,14 +23,15 @@ class RequestPacer {
  private:
   bool has_budget() const { return work_bytes_ < budget_bytes_; }
   void run_handler(proto::ShardRequest&& message, IncomingCall&& call);
-  void start_waiting_requests();
+  Task<> start_later(proto::ShardRequest message, IncomingCall call);
 
+  Runtime& runtime_;
   const ShardStore& store_;
   const uint64_t budget_bytes_;
   Handler handler_;
   uint64_t work_bytes_ = 0;  // Of the requests that have started since the last wait for the event loop.
-  std::deque<std::pair<proto::ShardRequest, IncomingCall>> waiting_requests_;
-  Timer timer_;
+  Semaphore queue_{1};
+  TaskScope waiting_requests_;
 };
 
 }  // namespace hlfs
