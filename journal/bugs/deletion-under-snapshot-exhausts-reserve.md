@@ -1,6 +1,6 @@
 # The deletion of a snapshot's small files on full disks stops the cluster
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -11,7 +11,17 @@ and `snapshot delete` fails or frees nothing. One server was stuck in 3 of 3 run
 `Reclaimer::delete_orphan` triggers that without a check of the space, and the flush that would release the log no longer fits. From the code, truncations and
 `merge_deleted_layer` do the same.
 
-**Proposed fix.** Postpone reclamations and merges that copy rows while the disk is full, and flush between batches.
+**Fix.** A full shard copies no content ([the rules](../../docs/internals/snapshots.md#saved-rows)). A deleted or moved file's inode is erased, and its rows stay in place as a residue.
+`Residue.queue_order` parks it until the next deletion of a snapshot or until there is space, so no pass reads it meanwhile. A deleted layer loses only the rows that no
+snapshot reads. At the last quarter of the reserve, changes of a snapshot's files are refused, because an unlink or a truncation also saves rows.
 
-**Test.** `test_snapshot_space.py::test_full_disk_survives_the_deletion_of_small_files_of_a_snapshot`. At its size the server keeps running, but the space does
-not return.
+| Option | Result |
+|---|---|
+| Leave the orphan in its queue | Not built. Each later snapshot would have it too, so a schedule that creates one before it deletes the oldest would never free it. That also required the fix of [this bug](snapshot-keeps-files-deleted-before-it.md) |
+| Copy slowly on a full disk, and flush in between | Not built: the originals' space returns only with a compaction, which needs space itself |
+| Never copy, and keep every such file as a residue | Not built: `snapshot_bytes` would omit all small files |
+| Postpone while full, and pace while short of space | Chosen. The tester's script ends with 146 of 500 MiB used, and no exit |
+
+**Cost.** `snapshot_bytes` omits postponed residues. An unlink of a snapshot's file can fail with `ENOSPC` at the end of the reserve, where the server used to exit.
+
+**Tests.** `FullDiskSmallFileTest`, and `test_snapshot_space.py::test_full_disk_survives_the_deletion_of_small_files_of_a_snapshot`.

@@ -1,6 +1,6 @@
 # A snapshot keeps the content of files that were deleted before it
 
-Status: open
+Status: fixed
 
 **Found by** a tester model.
 
@@ -9,6 +9,9 @@ Status: open
 **Cause.** An unlinked inode stays in the orphan queue for at least `handle_timeout`. `find_reading_snapshots` counts each snapshot with the inode's row as a
 reader, also with a link count of 0.
 
-**Proposed fix.** In `parse_data_version`, treat an inode without a name as absent, and ignore blocks beyond an inode's size.
+**Fix.** `parse_data_version` treats an inode without a name as absent, and the erased blocks of such a file are not saved. A snapshot refuses to read that content,
+to which an entry can lead only after an accepted data loss.
 
-**Test.** `test_snapshot_space.py::test_snapshot_keeps_no_file_that_was_deleted_before_it`.
+**What remains.** The blocks that a truncation of a large file has not deleted yet are still retained.
+
+**Tests.** `SnapshotTest.KeepsNoContentOfAFileThatWasDeletedBeforeIt`, and `test_snapshot_space.py::test_snapshot_keeps_no_file_that_was_deleted_before_it`.

@@ -64,6 +64,7 @@ class MemoryLeadership final : public Leadership {
   Instant get_predecessor_contact_time() const override { return predecessor_contact_time; }
   bool is_overloaded() const override { return false; }
   bool is_full() const override { return false; }
+  bool is_reserve_low() const override { return false; }
   std::vector<ServerId> list_full_voters() const override { return {}; }
   bool is_short_of_space() const override { return false; }
   LogIndex get_flushed_index() const override { return applied_index_; }

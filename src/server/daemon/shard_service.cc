@@ -32,6 +32,7 @@
 #include "shard/request_pacer.h"
 #include "shard/retry_schedule.h"
 #include "shard/shard_history.h"
+#include "snapshot/reserve_check.h"
 #include "snapshot/snapshot_service.h"
 #include "transaction/participant.h"
 
@@ -312,6 +313,8 @@ class ShardService::Implementation {
       return make_ready_task<Status>(make_error(ErrorCode::kRequestExpired));
     }
     if (reads_snapshot(request.message)) return snapshots_.handle_request(request);
+    if (Status status = reserve_check_.check_request(request.message); !status)
+      return make_ready_task(std::move(status));
     const AccessSubjects subjects = list_accessed_subjects(request.message);
     const bool is_reserved = !begin_access(shard_, request, subjects);
     const std::optional<LinkCountOrder::Ticket> ticket =
@@ -462,6 +465,7 @@ class ShardService::Implementation {
   NamespaceShard shard_;
   ShardHistory history_{shard_};
   SnapshotService::Preserver snapshot_preserver_{shard_};
+  ReserveCheck reserve_check_{shard_};
   ClientRecords records_{shard_};
   RetrySchedule retries_;
   Reclaimer reclaimer_{shard_};

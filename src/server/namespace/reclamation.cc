@@ -9,6 +9,37 @@ namespace {
 
 // In multiples of ShardOptions::handle_timeout. A mover sends its next request sooner.
 constexpr int kStagingTimeoutFactor = 3;
+// The copies of smaller rows take about as much space as the rows of a residue.
+constexpr uint64_t kMinimumPostponedBytes = 512;
+// Of one residue, while space is short. A compaction must return the space of the originals meanwhile.
+constexpr uint64_t kCopiedBytesPerMillisecond = 1 << 10;
+
+// Returns the bytes that a snapshot would copy of the rows that erase_file_rows() erases next. Returns 0 if the server
+// has ample space, or if those rows are small beside their blobs, whose space their erasure may return.
+uint64_t count_scarce_copied_bytes(Shard& shard, FileId file_id, const std::string& cursor) {
+  if (!shard.leadership.is_short_of_space() || !shard.is_in_snapshot(file_id)) return 0;
+  size_t row_count = 0;
+  uint64_t row_bytes = 0;
+  uint64_t blob_bytes = 0;
+  const std::string prefix = make_file_prefix(file_id);
+  Batch(shard.store)
+      .scan(std::max(cursor, prefix), make_prefix_end(prefix), [&](std::string_view key, std::string_view value) {
+        const FileRow kind = parse_file_row_kind(key);
+        if (kind == FileRow::kInode) return true;
+        row_bytes += value.size();
+        if (kind == FileRow::kBlock) {
+          for (const proto::BlobReference& blob : collect_blobs(parse_row<proto::Block>(value)))
+            blob_bytes += blob.size();
+        }
+        return ++row_count < shard.options.batch_row_count;
+      });
+  return row_bytes >= std::max(kMinimumPostponedBytes, blob_bytes) ? row_bytes : 0;
+}
+
+void dequeue_residue(Batch& rows, FileId file_id) {
+  if (const auto residue = rows.get<proto::Residue>(make_residue_key(file_id)))
+    rows.dequeue(Queue::kResidue, {residue->queue_order(), file_id});
+}
 
 }  // namespace
 
@@ -37,6 +68,11 @@ bool erase_file_rows(Shard& shard, Batch& rows, FileId file_id, std::string* cur
   return !has_more;
 }
 
+void discard_file_rows(Shard& shard, Batch& rows, FileId file_id) {
+  if (count_scarce_copied_bytes(shard, file_id, {}) > 0 || !erase_file_rows(shard, rows, file_id))
+    put_residue(rows, file_id, 0);
+}
+
 void erase_inode(NamespaceShard& shard, Batch& rows, Inode& inode) {
   inode.erase(rows);
   if (inode.row.arrival_index() != 0) rows.dequeue(Queue::kRepair, {inode.row.arrival_index(), inode.get_id()});
@@ -45,19 +81,21 @@ void erase_inode(NamespaceShard& shard, Batch& rows, Inode& inode) {
 
 void erase_file(NamespaceShard& shard, Batch& rows, Inode& inode) {
   erase_inode(shard, rows, inode);
-  if (!erase_file_rows(shard, rows, inode.get_id())) put_residue(rows, inode.get_id(), 0);
+  discard_file_rows(shard, rows, inode.get_id());
 }
 
-void put_residue(Batch& rows, FileId file_id, uint64_t move_id) {
+void put_residue(Batch& rows, FileId file_id, uint64_t move_id, uint64_t queue_order) {
+  dequeue_residue(rows, file_id);
   proto::Residue residue;
   residue.set_move_id(move_id);
+  residue.set_queue_order(queue_order);
   rows.put(make_residue_key(file_id), residue);
-  rows.enqueue(Queue::kResidue, {0, file_id});
+  rows.enqueue(Queue::kResidue, {queue_order, file_id});
 }
 
 void erase_residue(Batch& rows, FileId file_id) {
+  dequeue_residue(rows, file_id);
   rows.erase(make_residue_key(file_id));
-  rows.dequeue(Queue::kResidue, {0, file_id});
 }
 
 Reclaimer::Reclaimer(NamespaceShard& shard)
@@ -69,7 +107,10 @@ Reclaimer::Reclaimer(NamespaceShard& shard)
       residues_(shard, {.queue = Queue::kResidue,
                         .concurrency = residue_concurrency_,
                         .process = [this](QueueItem item) { return delete_residue(item.file_id); },
-                        .pass_interval = 200ms}),
+                        .pass_interval = 200ms,
+                        .get_order_limit =
+                            [this] { return shard_.leadership.is_full() ? get_postponement_order() : UINT64_MAX; },
+                        .polls_order_limit = true}),
       tombstones_(shard, {.queue = Queue::kTombstone,
                           .concurrency = tombstone_concurrency_,
                           .process = [this](QueueItem item) { return notify_birth_shard(item.file_id); },
@@ -125,6 +166,14 @@ Task<Status> Reclaimer::delete_residue(FileId file_id) {
     erase_staging(file_id);
     HLFS_CHECK(!rows.peek_presence(make_file_key(file_id, FileRow::kInode)), "file_id={} has an inode and a residue",
                file_id);
+    const uint64_t copied_bytes = count_scarce_copied_bytes(shard_, file_id, cursor);
+    if (copied_bytes > 0 && shard_.leadership.is_full()) {
+      count_event<"snapshot.reclamation_postponed">();
+      put_residue(rows, file_id, 0, get_postponement_order());
+      rows.propose_writes();
+      co_await rows.wait_until_committed();
+      break;
+    }
     // A move may have staged rows before the cursor meanwhile, so only a scan of all rows shows that none is left.
     const bool is_full_scan = cursor.empty();
     const bool has_reached_end = erase_file_rows(shard_, rows, file_id, &cursor);
@@ -136,8 +185,13 @@ Task<Status> Reclaimer::delete_residue(FileId file_id) {
     }
     rows.propose_writes();
     co_await rows.wait_until_committed();
+    if (copied_bytes > 0) co_await sleep_for(shard_.runtime, 1ms * (copied_bytes / kCopiedBytesPerMillisecond));
   }
   co_return Status{};
+}
+
+uint64_t Reclaimer::get_postponement_order() {
+  return Batch(shard_.store).get_or_default<proto::SnapshotLayers>(kSnapshotLayersKey).deletion_count() + 1;
 }
 
 Task<Status> Reclaimer::finish_truncation(FileId file_id) {

@@ -14,13 +14,16 @@ namespace hlfs {
 // Erases a bounded number of the file's rows other than its inode, with their blobs. Returns true if none is left.
 // With `cursor`, begins at that key and advances it, so that repeated calls do not scan the erased rows again.
 bool erase_file_rows(Shard& shard, Batch& rows, FileId file_id, std::string* cursor = nullptr);
+// Erases the rows of a file without an inode, or leaves them as a residue: those that do not fit into this log entry,
+// and all of them if a snapshot would need copies on a server that is short of space.
+void discard_file_rows(Shard& shard, Batch& rows, FileId file_id);
 // Erases only the inode. The caller accounts for the file's other rows.
 void erase_inode(NamespaceShard& shard, Batch& rows, Inode& inode);
-// Erases the inode, and leaves the rows that do not fit into this log entry as a residue.
+// Erases the inode, and discards the other rows.
 void erase_file(NamespaceShard& shard, Batch& rows, Inode& inode);
 
-// Marks the file's rows as staged by `move_id`, or as awaiting deletion if that is 0.
-void put_residue(Batch& rows, FileId file_id, uint64_t move_id);
+// Marks the file's rows as staged by `move_id`, or as awaiting deletion if that is 0. See Residue.queue_order.
+void put_residue(Batch& rows, FileId file_id, uint64_t move_id, uint64_t queue_order = 0);
 void erase_residue(Batch& rows, FileId file_id);
 
 class Reclaimer {
@@ -41,6 +44,8 @@ class Reclaimer {
 
   Task<Status> delete_orphan(QueueItem item);
   Task<Status> delete_residue(FileId file_id);
+  // Returns the queue order of a residue that is postponed until the next deletion of a snapshot.
+  uint64_t get_postponement_order();
   Task<Status> finish_truncation(FileId file_id);
   bool keeps_tombstones();
   Task<Status> notify_birth_shard(FileId file_id);

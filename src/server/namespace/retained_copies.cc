@@ -60,7 +60,7 @@ Task<Status> release_retained_copy(Shard& shard, FileId file_id, ReleaseConditio
   if (current_residue->retention_index() != residue->retention_index()) co_return make_error(ErrorCode::kConflict);
   count_event<"move.retained_copy_released">();
   erase_retention(rows, file_id, *residue);
-  if (!erase_file_rows(shard, rows, file_id)) put_residue(rows, file_id, 0);
+  discard_file_rows(shard, rows, file_id);
   rows.propose_writes(Urgency::kDeferred);
   co_await rows.wait_until_committed(Urgency::kDeferred);
   co_return Status{};

@@ -64,7 +64,7 @@ enum class Queue : uint8_t {
   kDirectory = 3,        // Every directory with a name; the order is its settled epoch.
   kRepair = 4,           // Inodes that arrived and whose pointer entries may be outdated.
   kOrphan = 5,           // Inodes without names.
-  kResidue = 6,          // Files with a Residue row that is no retained copy. The order is 0.
+  kResidue = 6,          // Files with a Residue row that is no retained copy, by its queue_order.
   kTombstone = 7,        // Deleted inodes whose birth shard may still have a forward row. The order is 0.
   kUnpublishedTime = 8,  // Ranges of disk format 1 with is_time_unpublished. The order is 0.
   kTruncated = 9,        // Inodes with has_truncated_blocks. The order is 0.

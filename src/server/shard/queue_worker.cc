@@ -8,6 +8,8 @@ constexpr size_t kPageSize = 16;
 constexpr int kSamplesPerDelay = 64;
 constexpr Duration kBlockedPassInterval = 200ms;
 constexpr Duration kUrgentPassInterval = 200ms;
+// Between two passes, so that the checks of postponed items take a few percent of the thread.
+constexpr Duration kDelayPerPostponedItem = 500us;
 constexpr Duration kBlockedReasonLifetime = 10s;
 
 bool is_in_log_order(Queue queue) {
@@ -45,12 +47,14 @@ Task<> QueueWorker::run_passes() {
     const bool is_blocked =
         !blocked_reason_.empty() && shard_.runtime.get_time() - blocked_time_ < kBlockedPassInterval;
     Duration delay = is_blocked ? std::max(interval, kBlockedPassInterval) : interval;
+    delay = std::max<Duration>(delay, kDelayPerPostponedItem * postponed_count_);
     while (settings_.is_urgent && delay > kUrgentPassInterval) {
       co_await sleep_for(shard_.runtime, shard_.runtime.align_delay(kUrgentPassInterval));
       delay = settings_.is_urgent() ? 0s : delay - kUrgentPassInterval;
     }
     co_await sleep_for(shard_.runtime, shard_.runtime.align_delay(delay));
     if (co_await run_pass()) continue;
+    if (settings_.polls_order_limit && Batch(shard_.store).find_first_item(settings_.queue)) continue;
     blocked_reason_.clear();
     co_await shard_.store.get_queue_notifier(settings_.queue).wait();
   }
@@ -59,6 +63,8 @@ Task<> QueueWorker::run_passes() {
 Task<bool> QueueWorker::run_pass() {
   const uint64_t delay_limit = update_delay_limit();
   bool has_items = false;
+  bool has_processed_item = false;
+  postponed_count_ = 0;
   std::string cursor = first_key_;
   while (true) {
     std::vector<QueueItem> items;
@@ -72,6 +78,12 @@ Task<bool> QueueWorker::run_pass() {
       return items.size() < kPageSize;
     });
     for (const QueueItem& item : items) {
+      if (settings_.is_postponed && settings_.is_postponed(item)) {
+        ++postponed_count_;
+        continue;
+      }
+      has_processed_item = true;
+      has_only_postponed_items_ = false;
       if (active_files_.contains(item.file_id)) continue;
       ScopeGuard permit = co_await settings_.concurrency.acquire();
       if (item.order >= settings_.get_order_limit()) co_return true;
@@ -79,7 +91,10 @@ Task<bool> QueueWorker::run_pass() {
         tasks_.spawn(process_item(item, std::move(permit)));
       }
     }
-    if (items.size() < kPageSize) co_return has_items;
+    if (items.size() < kPageSize) {
+      has_only_postponed_items_ = postponed_count_ > 0 && !has_processed_item;
+      co_return has_items;
+    }
     cursor = make_next_key(make_queue_key(settings_.queue, items.back()));
     co_await sleep_for(shard_.runtime, 0s);
   }

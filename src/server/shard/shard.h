@@ -42,6 +42,8 @@ struct Shard {
                    options.row_cache_bytes / std::max(get_shards_per_server(*router.get_maps().get_map()) / 4, 1U)};
   LockTable locks{runtime};
   RequestRenewals renewals;
+  // Whether a snapshot has the file, with a name, on this shard. The SnapshotService sets it.
+  std::function<bool(FileId)> is_in_snapshot;
   AccessTable accesses{runtime, id, leadership.get_term(), options.directory_lease_duration};
 };
 

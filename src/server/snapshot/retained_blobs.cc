@@ -7,6 +7,7 @@
 #include "common/event_counter.h"
 #include "namespace/content.h"
 #include "namespace/extents.h"
+#include "namespace/inode.h"
 
 namespace hlfs {
 namespace {
@@ -25,12 +26,15 @@ std::optional<proto::RetainedBlob> find_retained_blob(Shard& shard, FileId file_
   return Batch(shard.store).get<proto::RetainedBlob>(make_retained_blob_key(file_id, blob.id()));
 }
 
-std::optional<uint64_t> parse_data_version(const RowValue& inode) {
-  return inode ? std::optional(parse_row<proto::Inode>(*inode).attributes().data_version()) : std::nullopt;
+// Returns nothing unless `row` is an inode with a name.
+std::optional<uint64_t> parse_data_version(const RowValue& row) {
+  if (!row) return std::nullopt;
+  const Inode inode(parse_row<proto::Inode>(*row));
+  return inode.has_name() ? std::optional(inode.row.attributes().data_version()) : std::nullopt;
 }
 
 // Sets the snapshots and the data_version of each of `blobs`, which the live row `block_key` references. Rows without
-// an inode belong to a move or await deletion, so no snapshot reads them.
+// a named inode belong to a move or await deletion, so no snapshot reads them.
 void find_reading_snapshots(ShardStore& store, const SavedRows& saved_rows, const std::string& block_key,
                             std::vector<proto::RetainedBlob>& blobs) {
   const std::string inode_key = make_file_key(parse_file_id(block_key), FileRow::kInode);

@@ -6,6 +6,7 @@
 
 #include "cluster_map/snapshot_queries.h"
 #include "common/event_counter.h"
+#include "namespace/inode.h"
 
 namespace hlfs {
 namespace {
@@ -24,6 +25,8 @@ bool is_versioned(std::string_view key) {
   }
   return key.starts_with('E') || key.starts_with('R') || key.starts_with('W');
 }
+
+bool is_block_key(std::string_view key) { return is_file_key(key) && parse_file_row_kind(key) == FileRow::kBlock; }
 
 std::string encode_saved_row(const RowValue& value) { return value ? '\1' + *value : std::string(); }
 RowValue decode_saved_row(std::string_view saved) { return saved.empty() ? RowValue() : std::string(saved.substr(1)); }
@@ -89,6 +92,17 @@ const Layer* SavedRows::find_layer(uint64_t snapshot_id) const {
   return found == get_layers().end() ? nullptr : &*found;
 }
 
+bool SavedRows::has_named_inode(FileId file_id) const {
+  if (get_layers().empty()) return false;
+  const std::string key = make_file_key(file_id, FileRow::kInode);
+  RowValue inode = Batch(shard_.store).get_bytes(key);
+  for (const Layer& layer : std::ranges::subrange(get_layers().rbegin(), get_layers().rend())) {
+    if (std::optional<RowValue> saved = find_saved_row(shard_.store, layer.id(), key)) inode = std::move(*saved);
+    if (!layer.is_deleted() && inode && Inode(parse_row<proto::Inode>(*inode)).has_name()) return true;
+  }
+  return false;
+}
+
 LogIndex SavedRows::propose_marker(uint64_t snapshot_id) {
   HLFS_CHECK(get_layers().empty() || get_layers().rbegin()->id() < snapshot_id, "snapshot_id={}", snapshot_id);
   layers_.add_layers()->set_id(snapshot_id);
@@ -114,6 +128,8 @@ void SavedRows::save_replaced_rows(Batch& rows) {
     if (saved && !*saved && !value) {
       // A temporary row leaves nothing behind.
       byte_count += obsolete_keys.emplace_back(make_saved_row_key(layer->id(), key)).size();
+    } else if (!saved && !value && is_block_key(key) && !has_named_inode(parse_file_id(key))) {
+      count_event<"snapshot.unread_block_not_saved">();
     } else if (const RowValue old_value = saved ? value : live_rows.get_bytes(key); old_value != value) {
       const auto& row = saved_rows.emplace_back(make_saved_row_key(newest->id(), key), encode_saved_row(old_value));
       byte_count += row.first.size() + row.second.size();
@@ -150,17 +166,34 @@ void SavedRows::mark_deleted_layers(const proto::SnapshotCatalog& catalog) {
   for (Layer& layer : *layers_.mutable_layers()) {
     if (layer.is_deleted() || !is_snapshot_deleted(catalog, layer.id())) continue;
     layer.set_is_deleted(true);
+    pruned_layer_id_ = 0;
+    merge_cursor_.clear();
     layers_.set_deletion_count(catalog.deletion_count());
     rows.put(std::string(kSnapshotLayersKey), layers_);
   }
   rows.propose_writes();
 }
 
-bool SavedRows::merge_deleted_layer(Batch& rows) {
-  const auto layer = std::ranges::find(get_layers(), true, &Layer::is_deleted);
+bool SavedRows::has_deleted_layer() const { return std::ranges::any_of(get_layers(), &Layer::is_deleted); }
+
+bool SavedRows::is_row_read(LayerIterator layer, std::string_view key) const {
+  while (layer != get_layers().begin()) {
+    if (find_saved_row(shard_.store, (--layer)->id(), key)) return false;
+    if (!layer->is_deleted()) return true;
+  }
+  return false;
+}
+
+bool SavedRows::merge_deleted_layer(Batch& rows, bool may_copy_rows) {
+  const auto layer = std::ranges::find_if(get_layers(), [&](const Layer& candidate) {
+    return candidate.is_deleted() && (may_copy_rows || candidate.id() > pruned_layer_id_);
+  });
   if (layer == get_layers().end()) return false;
   const std::string prefix = make_saved_row_key(layer->id(), "");
-  if (!merge_cursor_.starts_with(prefix)) merge_cursor_ = prefix;
+  if (!merge_cursor_.starts_with(prefix)) {
+    merge_cursor_ = prefix;
+    has_skipped_rows_ = false;
+  }
   size_t row_count = 0;
   size_t byte_count = 0;
   int64_t removed_bytes = 0;
@@ -171,18 +204,26 @@ bool SavedRows::merge_deleted_layer(Batch& rows) {
                 return false;
               }
               byte_count += key.size() + value.size();
-              rows.erase(std::string(key));
               const std::string_view row_key = parse_saved_row_key(key);
-              if (layer != get_layers().begin() && !find_saved_row(shard_.store, (layer - 1)->id(), row_key)) {
+              if (!is_row_read(layer, row_key)) {
+                removed_bytes += static_cast<int64_t>(key.size() + value.size());
+              } else if (may_copy_rows) {
                 count_event<"snapshot.saved_row_merged">();
                 rows.put_bytes(make_saved_row_key((layer - 1)->id(), row_key), std::string(value));
               } else {
-                removed_bytes += static_cast<int64_t>(key.size() + value.size());
+                count_event<"snapshot.merge_postponed">();
+                has_skipped_rows_ = true;
+                return true;
               }
+              rows.erase(std::string(key));
               return true;
             });
-  count_saved_bytes(rows, -removed_bytes);
+  if (removed_bytes != 0) count_saved_bytes(rows, -removed_bytes);
   if (!merge_cursor_.empty()) return true;
+  if (has_skipped_rows_) {
+    pruned_layer_id_ = std::max(pruned_layer_id_, layer->id());
+    return true;
+  }
   layers_.mutable_layers()->erase(layer);
   rows.put(std::string(kSnapshotLayersKey), layers_);
   return true;

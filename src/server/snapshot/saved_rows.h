@@ -29,19 +29,31 @@ class SavedRows {
     return layers_.deletion_count() > catalog.deletion_count();
   }
 
+  // See Shard::is_in_snapshot.
+  bool has_named_inode(FileId file_id) const;
+
   // Proposes the marker of a snapshot, whose id must exceed those of all layers, and returns its log index.
   LogIndex propose_marker(uint64_t snapshot_id);
   // Saves the rows that `rows` is about to replace. If they are large, an earlier log entry does that.
   void save_replaced_rows(Batch& rows);
   // Proposes that the layers which `catalog` has deleted are no longer read.
   void mark_deleted_layers(const proto::SnapshotCatalog& catalog);
-  // Adds one step of the removal of the oldest deleted layer to `rows`. Returns false if there is no such layer.
-  bool merge_deleted_layer(Batch& rows);
+  bool has_deleted_layer() const;
+  // Adds one step of the removal of the oldest deleted layer to `rows`. Without `may_copy_rows`, only erases the rows
+  // that no snapshot reads, and leaves a layer that has others. Returns false if there is nothing to do.
+  bool merge_deleted_layer(Batch& rows, bool may_copy_rows);
 
  private:
+  using LayerIterator = google::protobuf::RepeatedPtrField<proto::SnapshotLayers::Layer>::const_iterator;
+
+  // Whether a snapshot finds the row `key` in the deleted `layer`, because no earlier layer has it.
+  bool is_row_read(LayerIterator layer, std::string_view key) const;
+
   Shard& shard_;
   proto::SnapshotLayers layers_;  // As proposed.
-  std::string merge_cursor_;      // The layer that is being merged has no row before it.
+  std::string merge_cursor_;      // The layer that is being merged has no row before it, unless has_skipped_rows_.
+  bool has_skipped_rows_ = false;
+  uint64_t pruned_layer_id_ = 0;  // The deleted layers up to this one have only rows that a snapshot reads.
 };
 
 // Only has the tables that a client's reads use. Follows the changes of `saved_rows` until the snapshot is deleted.

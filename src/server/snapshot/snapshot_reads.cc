@@ -49,7 +49,8 @@ void reply_with_inode(const Shard& shard, Request& request, Inode& inode, const 
                                  return false;
                                });
     }
-  } else if (options.content_limit() > 0 && inode.get_attributes().size() <= options.content_limit()) {
+  } else if (inode.has_name() && options.content_limit() > 0 &&
+             inode.get_attributes().size() <= options.content_limit()) {
     if (std::optional<Buffer> content = read_inline_content(request.rows, inode)) {
       reply.set_has_content(true);
       request.reply_payload = std::move(*content);
@@ -163,7 +164,15 @@ Status execute_without_waiting(const Shard& shard, const SnapshotView& view, Req
   return make_error(ErrorCode::kReadOnly, "a snapshot is read-only");
 }
 
+// A snapshot keeps no content of a file without a name. An entry refers to one only after an accepted data loss.
+bool reads_content_of_orphan(Request& request) {
+  const FileId file_id{request.message.read().file_id() | request.message.seek().file_id()};
+  const std::optional<Inode> inode = file_id == 0 ? std::nullopt : Inode::find(request.rows, file_id);
+  return inode && !inode->has_name();
+}
+
 Task<Status> execute_read(Shard& shard, const SnapshotView& view, Request& request) {
+  if (reads_content_of_orphan(request)) return make_ready_task<Status>(make_error(ErrorCode::kFileDeleted));
   switch (request.message.operation_case()) {
     case Operation::kLookup:
       return look_up_entry(shard, request);

@@ -10,10 +10,12 @@ namespace {
 
 // Between two batches of cleanup, which then takes a few percent of the shard's thread.
 constexpr Duration kStepInterval = 10ms;
+constexpr Duration kSpacePollInterval = 1s;
 
 }  // namespace
 
 SnapshotService::Preserver::Preserver(Shard& shard) : shard_(shard), saved_rows_(shard) {
+  shard.is_in_snapshot = [this](FileId file_id) { return saved_rows_.has_named_inode(file_id); };
   shard.store.set_snapshot_hook([this](Batch& rows) {
     retain_deleted_blobs(shard_, saved_rows_, rows);
     saved_rows_.save_replaced_rows(rows);
@@ -37,9 +39,7 @@ Task<Status> SnapshotService::handle_request(Request& request) {
 
 void SnapshotService::add_to_report(Batch& rows, proto::ShardReport& report) {
   relocator_.add_to_report(rows, report);
-  if (needs_sweep(report.state()) ||
-      std::ranges::any_of(saved_rows_.get_layers(), &proto::SnapshotLayers::Layer::is_deleted))
-    report.set_has_cleanup_work(true);
+  if (needs_sweep(report.state()) || saved_rows_.has_deleted_layer()) report.set_has_cleanup_work(true);
 }
 
 bool SnapshotService::needs_sweep(const proto::ShardState& state) const {
@@ -58,10 +58,12 @@ Task<> SnapshotService::follow_map() {
     Batch rows(shard_.store);
     if (needs_sweep(shard_.read_state())) {
       co_await sweep_retained_blobs();
-    } else if (saved_rows_.merge_deleted_layer(rows)) {
+    } else if (saved_rows_.merge_deleted_layer(rows, /*may_copy_rows=*/!shard_.leadership.is_full())) {
       rows.propose_writes();
       co_await rows.wait_until_committed();
       co_await sleep_for(shard_.runtime, kStepInterval);
+    } else if (saved_rows_.has_deleted_layer()) {
+      co_await sleep_for(shard_.runtime, kSpacePollInterval);
     } else {
       co_await maps.wait_for_change();
     }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "replication/reserve_guard.h"
 
 namespace hlfs {
 
@@ -117,6 +118,20 @@ void LeaderTerm::update_availability() {
 
 bool LeaderTerm::is_overloaded() const {
   return node_.get_log().get_bytes_after(get_applied_index()) > context_.options.maximum_uncommitted_bytes;
+}
+
+bool LeaderTerm::is_reserve_low() const {
+  if (!is_full()) return false;
+  const DiskSpace space = context_.disks.get_primary().get_space();
+  if (hlfs::is_reserve_low(space, /*pending_bytes=*/0)) return true;
+  // A follower with a low reserve declines the leadership. It also counts two log segments, so on a small disk it does
+  // that whenever it is full.
+  if (space.get_reserved_bytes() / 4 < 4 * context_.options.log.maximum_segment_bytes) return false;
+  const proto::ReplicaStatus status = node_.get_status(context_.runtime.get_time());
+  const auto low_count = std::ranges::count_if(status.followers(), [](const proto::FollowerStatus& follower) {
+    return follower.is_full() && follower.declines_leadership();
+  });
+  return 2 * low_count > status.voters_size();
 }
 
 void LeaderTerm::log_watermark_if_due(Instant now) {

@@ -54,6 +54,7 @@ class LeaderTerm final : public Leadership {
   Instant get_availability_start() const override;
   bool is_overloaded() const override;
   bool is_full() const override { return node_.is_majority_full(); }
+  bool is_reserve_low() const override;
   std::vector<ServerId> list_full_voters() const override {
     return node_.list_full_voters(context_.runtime.get_time());
   }

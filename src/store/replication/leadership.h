@@ -84,6 +84,8 @@ class Leadership {
   virtual bool is_overloaded() const = 0;
   // Whether a majority of the replicas has only its reserved space left. Commands that free space still commit.
   virtual bool is_full() const = 0;
+  // Whether the shard is full, and this replica or a majority has only the last quarter of its reserve left.
+  virtual bool is_reserve_low() const = 0;
   virtual std::vector<ServerId> list_full_voters() const = 0;
   // Whether this server should not wait for a regular flush to free space. See SpaceTrend.
   virtual bool is_short_of_space() const = 0;

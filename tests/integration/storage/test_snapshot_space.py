@@ -33,21 +33,20 @@ def test_full_disk_survives_the_deletion_of_small_files_of_a_snapshot(tmp_path):
     with SeparateServers(tmp_path, 1) as cluster:
         process, = cluster.create_cluster(["size=320m"], create_options=["--shards-per-server", 1])
         cluster.run("mkdir", "/small", *(f"/large{index}" for index in range(6)))
-        with expect_failure("deletion-under-snapshot-exhausts-reserve", is_intermittent=True):
-            write_files(cluster, "/small", 10_000, 16_000)
-            for index in range(6):  # Flushes return space meanwhile.
-                write_files(cluster, f"/large{index}", 150, 1 << 20)
-                time.sleep(1)
-            cluster.run("snapshot", "create", "daily")
-            assert list_failed_paths(cluster, ["/small"], lambda client, path: client.rmtree(path), timeout=10) == []
-            # The rows are reclaimed 10 s after the unlink. A correct server may postpone that.
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                process.wait(20)
-            assert process.returncode is None, cluster.read_log(0).splitlines()[-1]
-            status = cluster.run_json("status")
-            assert status["serving"], status["problems"]
-            cluster.run("snapshot", "delete", "daily")
-            wait_until(lambda: shutil.disk_usage(cluster.get_data_directory(0)).free > 64 << 20, 20, "free space")
+        write_files(cluster, "/small", 10_000, 16_000)
+        for index in range(6):  # Flushes return space meanwhile.
+            write_files(cluster, f"/large{index}", 150, 1 << 20)
+            time.sleep(1)
+        cluster.run("snapshot", "create", "daily")
+        assert list_failed_paths(cluster, ["/small"], lambda client, path: client.rmtree(path), timeout=10) == []
+        # The rows are reclaimed 10 s after the unlink. A correct server may postpone that.
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(20)
+        assert process.returncode is None, cluster.read_log(0).splitlines()[-1]
+        status = cluster.run_json("status")
+        assert status["serving"], status["problems"]
+        cluster.run("snapshot", "delete", "daily")
+        wait_until(lambda: shutil.disk_usage(cluster.get_data_directory(0)).free > 64 << 20, 20, "free space")
 
 
 def test_snapshot_keeps_no_file_that_was_deleted_before_it(start_cluster, tmp_path):
@@ -55,9 +54,8 @@ def test_snapshot_keeps_no_file_that_was_deleted_before_it(start_cluster, tmp_pa
     put_files(cluster, tmp_path / "old", 10, 1 << 20)
     cluster.run("rm", "-r", "/old")
     cluster.run("snapshot", "create", "monthly")
-    with expect_failure("snapshot-keeps-files-deleted-before-it", is_intermittent=True):
-        wait_until(lambda: get_snapshot_bytes(cluster) >= 1 << 20 or not list_blobs(cluster.get_data_directory(0)))
-        assert get_snapshot_bytes(cluster) < 1 << 20
+    wait_until(lambda: get_snapshot_bytes(cluster) >= 1 << 20 or not list_blobs(cluster.get_data_directory(0)))
+    assert get_snapshot_bytes(cluster) < 1 << 20
 
 
 @pytest.mark.wide_only

@@ -524,6 +524,115 @@ TEST_F(FullDiskSnapshotTest, DeletionReturnsTheSpace) {
   write_file("/new", content.substr(0, 24 << 20));
 }
 
+TEST_F(SnapshotTest, KeepsNoContentOfAFileThatWasDeletedBeforeIt) {
+  const ExpectedEvents events{"snapshot.unread_block_not_saved"};
+  write_file("/file", std::string(kFileBytes, 'x'));
+  const FileId file_id = get_file_id(get_attributes(live_, "/file"));
+  ASSERT_OK(cluster_.run_task(live_.unlink("/file")));
+  ASSERT_OK(create("after"));
+  simulator_.run_for(10s);
+  EXPECT_LT(get_snapshot_bytes(), kFileBytes / 10);
+  ASSERT_OK_AND_ASSIGN(const auto file, cluster_.run_task(open_snapshot("after").get_client().open_file(file_id)));
+  EXPECT_ERROR(cluster_.run_task(file->read(0, kFileBytes)), ErrorCode::kFileDeleted);
+}
+
+// The content of its files is in the rows, which a snapshot copies when they change.
+class FullDiskSmallFileTest : public SnapshotTest {
+ protected:
+  static constexpr size_t kFileCount = 200;
+  static constexpr uint64_t kTotalBytes = kFileCount * kFileBytes;
+
+  FullDiskSmallFileTest() : SnapshotTest(make_options()) { write_files(kFileCount); }
+
+  static SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options{.server_count = 1};
+    options.server.shard.inline_write_bytes = kFileBytes;
+    return options;
+  }
+  // The reserve is 10%.
+  void set_free_percent(uint64_t percent) {
+    drive_.get_options().capacity_bytes = drive_.get_used_bytes() * 100 / (100 - percent);
+    simulator_.run_for(1s);
+  }
+  void fill_drive() {
+    write_file("/large", std::string(32 << 20, 'x'));
+    simulator_.run_for(1min);
+    set_free_percent(9);
+  }
+  uint64_t count_pending_residues() { return cluster_.run_fsck().value().pending_counts["residue"]; }
+
+  SimulatedDrive& drive_ = cluster_.get_server(0).get_drive();
+};
+
+// Each new snapshot precedes the deletion of the oldest, as on a schedule.
+TEST_F(FullDiskSmallFileTest, DeletedFilesAreNotCopiedAndEndWithTheirLastSnapshot) {
+  const ExpectedEvents events{"snapshot.reclamation_postponed"};
+  fill_drive();
+  ASSERT_OK(create("monday"));
+  remove_run();
+  ASSERT_OK(create("tuesday"));
+  simulator_.run_for(30s);
+  EXPECT_LT(get_snapshot_bytes(), kTotalBytes / 10);
+  EXPECT_EQ(count_pending_residues(), kFileCount);
+  expect_files(open_snapshot("monday"), kFileCount);
+  ASSERT_OK(remove("monday"));
+  simulator_.run_for(30s);
+  EXPECT_LT(get_snapshot_bytes(), kTotalBytes / 10);
+  EXPECT_EQ(count_pending_residues(), 0);
+}
+
+TEST_F(FullDiskSmallFileTest, PostponedReclamationContinuesAfterARestartOnceThereIsSpace) {
+  fill_drive();
+  ASSERT_OK(create("daily"));
+  remove_run();
+  simulator_.run_for(30s);
+  cluster_.get_server(0).crash();
+  cluster_.get_server(0).start();
+  simulator_.run_for(10s);
+  ASSERT_EQ(count_pending_residues(), kFileCount);
+  set_free_percent(50);
+  simulator_.run_for(30s);
+  EXPECT_EQ(count_pending_residues(), 0);
+  EXPECT_GE(get_snapshot_bytes(), kTotalBytes);
+  expect_files(open_snapshot("daily"), kFileCount);
+}
+
+TEST_F(FullDiskSmallFileTest, MergeOnlyErasesRowsUntilThereIsSpace) {
+  const ExpectedEvents events{"snapshot.merge_postponed"};
+  ASSERT_OK(create("monday"));
+  ASSERT_OK(cluster_.run_task(live_.create_directory("/later")));
+  for (size_t index = 0; index < kFileCount; ++index)
+    write_file(fmt::format("/later/{}", index), history::generate_content(index, kFileBytes));
+  ASSERT_OK(create("tuesday"));
+  ASSERT_OK(create("wednesday"));
+  remove_run();
+  ASSERT_OK(cluster_.run_task(remove_tree(live_, "/later", progress_.name_count)));
+  fill_drive();
+  ASSERT_GE(get_snapshot_bytes(), 2 * kTotalBytes);
+  ASSERT_OK(remove("tuesday"));
+  ASSERT_OK(remove("wednesday"));
+  simulator_.run_for(30s);
+  EXPECT_LT(get_snapshot_bytes(), kTotalBytes * 3 / 2);
+  expect_files(open_snapshot("monday"), kFileCount);
+  set_free_percent(50);
+  simulator_.run_for(30s);
+  expect_files(open_snapshot("monday"), kFileCount);
+  ASSERT_OK(remove("monday"));
+  EXPECT_OK(cluster_.wait_for_snapshot_cleanup());
+}
+
+TEST_F(FullDiskSmallFileTest, EndOfTheReserveIsLeftForChangesThatFreeSpace) {
+  const ExpectedEvents events{"snapshot.change_refused_for_reserve"};
+  ASSERT_OK(create("daily"));
+  write_file("/later", "content");
+  fill_drive();
+  set_free_percent(2);
+  EXPECT_ERROR(cluster_.run_task(live_.unlink("/run/0")), ErrorCode::kNoSpace);
+  EXPECT_OK(cluster_.run_task(live_.unlink("/later")));
+  ASSERT_OK(remove("daily"));
+  EXPECT_OK(cluster_.run_task(live_.unlink("/run/0")));
+}
+
 // A transaction that is held at `step` must be in a snapshot as a whole or not at all.
 class SnapshotRaceTest : public testing::TestWithParam<const char*> {};
 
