@@ -244,9 +244,11 @@ class ShardService::Implementation {
   // outdated report, returns kConflict, so that the client repeats its request.
   Task<Status> confirm_lack_of_space(Status refusal) {
     if (!shard_.leadership.is_full()) co_return refusal;
+    const LayoutEpoch epoch = shard_.router.get_maps().get_newest_epoch();
     co_await sleep_for(shard_.runtime, kSpaceMeasurementDelay);
     co_await shard_.leadership.confirm_term();
-    if (shard_.leadership.is_full()) co_return refusal;
+    // A new table may offer an interim holder.
+    if (shard_.leadership.is_full() && shard_.router.get_maps().get_newest_epoch() == epoch) co_return refusal;
     count_event<"shard.outdated_space_report_detected">();
     co_return make_error(ErrorCode::kConflict, "shard {} has free space again", shard_.id);
   }

@@ -16,6 +16,9 @@ namespace {
 
 // The number of map versions in which a server's downtime reaches the replacement timeout.
 constexpr int kDowntimeStepCount = 16;
+// ServerRecord.is_nearly_full is set below the first share of available space, and cleared at the second.
+constexpr uint64_t kNearlyFullPercent = 10;
+constexpr uint64_t kRelievedPercent = 15;
 
 // Each function returns whether it has changed an input of plan_layout_and_replicas().
 
@@ -161,6 +164,29 @@ void record_descriptor_limits(proto::ClusterMap& map, const Observations& observ
   }
 }
 
+bool are_files_moving(const proto::ClusterMap& map, const Observations& observations) {
+  return map.tables_size() > 1 && std::ranges::any_of(map.shards(), [&](const proto::ShardRecord& shard) {
+           const proto::ShardReport* report = find_leader(shard, observations.statuses).report;
+           if (report == nullptr) return false;
+           return (report->has_outdated_directories() && !report->has_only_postponed_handoffs()) ||
+                  report->state().layout_misplaced_count() > 0 ||
+                  std::cmp_less(report->state().adopted_epoch(), map.tables_size());
+         });
+}
+
+// Only while moves may still free its space, so that no handoff waits for a server forever.
+void record_nearly_full_servers(proto::ClusterMap& map, const Observations& observations) {
+  const bool may_get_space = are_files_moving(map, observations);
+  for (proto::ServerRecord& server : *map.mutable_servers()) {
+    const proto::ServerStatus* status = observations.statuses[server.id()];
+    if (!may_get_space) server.clear_is_nearly_full();
+    if (!may_get_space || status == nullptr) continue;
+    const uint64_t limit_bytes =
+        status->capacity_bytes() / 100 * (server.is_nearly_full() ? kRelievedPercent : kNearlyFullPercent);
+    server.set_is_nearly_full(status->is_full() || status->available_bytes() < limit_bytes);
+  }
+}
+
 bool record_finished_moves(proto::ClusterMap& map, const Observations& observations) {
   bool has_changed = false;
   for (proto::ShardRecord* group : list_mutable_groups(map)) {
@@ -298,6 +324,7 @@ void advance_map(proto::ClusterMap& map, const Observations& observations, const
   if (needs_planning) plan_layout_and_replicas(map, observations.statuses, observations.blocked_servers);
   record_locations(map, observations);
   record_descriptor_limits(map, observations);
+  record_nearly_full_servers(map, observations);
   record_downtimes(map, observations, options);
   reopen_unfinished_moves(map, observations);
   record_removed_servers(map, observations, has_finished_move);

@@ -56,11 +56,17 @@ Inode make_inode(NamespaceShard& shard, FileId file_id, const proto::Attributes&
   return inode;
 }
 
-Task<Status> wait_for_free_name(NamespaceShard& shard, Batch& rows, const EntryAddress& address) {
+Task<Status> wait_for_free_name(NamespaceShard& shard, Request& request, const EntryAddress& address) {
+  Batch& rows = request.rows;
   HLFS_CO_TRY(co_await wait_for_entry(shard, rows, address, EntryAccess::kCreate));
   shard.widening.count_request(address.directory_id, address.hash);
   if (rows.contains(address.key)) co_return make_error(ErrorCode::kExists);
   HLFS_CO_TRY(check_bucket_capacity(shard, rows, address));
+  // A full shard stores only the directory's inode and entry, in its reserve.
+  if (shard.leadership.is_full() && request.message.create().attributes().type() == proto::FILE_TYPE_DIRECTORY &&
+      !shard.leadership.is_reserve_low() && has_entries_on_shard_with_space(shard, rows, address)) {
+    co_return Status{};
+  }
   co_return check_free_space(shard);
 }
 
@@ -71,15 +77,15 @@ Task<Status> handle_create(NamespaceShard& shard, Request& request) {
   const Buffer& content = request.call.get_payload();
   HLFS_CO_TRY_ASSIGN(const EntryAddress address, EntryAddress::create(message.name()));
   HLFS_CO_TRY(validate_create(message.attributes(), content));
-  HLFS_CO_TRY(co_await wait_for_free_name(shard, request.rows, address));
+  HLFS_CO_TRY(co_await wait_for_free_name(shard, request, address));
   std::optional<StoredData> data;
   if (!content.empty()) {
     HLFS_CO_TRY_ASSIGN(data, co_await store_data(shard, content));
-    if (data->extent.has_blob()) HLFS_CO_TRY(co_await wait_for_free_name(shard, request.rows, address));
+    if (data->extent.has_blob()) HLFS_CO_TRY(co_await wait_for_free_name(shard, request, address));
   }
   if (needs_confirmation(shard, request)) {
     HLFS_CO_TRY(co_await confirm_sender(shard, request));
-    HLFS_CO_TRY(co_await wait_for_free_name(shard, request.rows, address));
+    HLFS_CO_TRY(co_await wait_for_free_name(shard, request, address));
   }
   HLFS_CO_TRY(check_sender_waiting(shard, request));
 

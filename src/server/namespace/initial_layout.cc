@@ -3,6 +3,7 @@
 #include "common/event_counter.h"
 #include "layout/narrow_layout.h"
 #include "namespace/grants.h"
+#include "namespace/interim_holder.h"
 
 namespace hlfs {
 namespace {
@@ -12,10 +13,15 @@ constexpr uint32_t kMaximumInheritanceCount = 2;
 // With that count, at most 7 directories share an anchor.
 constexpr uint32_t kInitialInheritanceBudget = 3;
 
+bool is_anchor_inheritable(const proto::Range& range) {
+  return range.is_narrow() &&
+         range.inheritance_count() < std::min(range.inheritable_anchor().budget(), kMaximumInheritanceCount);
+}
+
 proto::InheritableAnchor select_anchor(Batch& rows, const EntryAddress& address) {
   proto::Range range = rows.get<proto::Range>(make_range_key(address.directory_id)).value();
   proto::InheritableAnchor anchor = range.inheritable_anchor();
-  if (range.is_narrow() && range.inheritance_count() < std::min(anchor.budget(), kMaximumInheritanceCount)) {
+  if (is_anchor_inheritable(range)) {
     count_event<"range.anchor_inherited">();
     range.set_inheritance_count(range.inheritance_count() + 1);
     save_range(rows, address.directory_id, range);
@@ -46,6 +52,13 @@ proto::InheritableAnchor get_inheritable_anchor(const Inode& directory) {
   return anchor;
 }
 
+bool has_entries_on_shard_with_space(Shard& shard, Batch& rows, const EntryAddress& address) {
+  if (shard.options.creates_wide_directories) return false;
+  const proto::Range range = rows.get<proto::Range>(make_range_key(address.directory_id)).value();
+  const Bucket anchor = is_anchor_inheritable(range) ? range.inheritable_anchor().bucket() : get_bucket(address.hash);
+  return has_space_elsewhere(shard, anchor);
+}
+
 void initialize_layout(Shard& shard, Batch& rows, const EntryAddress& address, bool expects_entries, Inode& directory) {
   proto::Attributes& attributes = directory.get_attributes();
   // Without the table, the first entry acquires the grant.
@@ -61,7 +74,12 @@ void initialize_layout(Shard& shard, Batch& rows, const EntryAddress& address, b
   attributes.set_anchor_bucket(anchor.bucket());
   *attributes.mutable_narrow_buckets() = all_buckets.to_proto();
   if (!table) return;
-  const ShardId holder = find_narrow_owner(**table, directory.get_id(), anchor.bucket(), 0);
+  const std::optional<ShardId> interim_holder = find_interim_holder(shard, anchor.bucket());
+  if (interim_holder) {
+    count_event<"range.interim_holder_selected">();
+    directory.row.set_settled_epoch(attributes.layout_epoch() - 1);
+  }
+  const ShardId holder = interim_holder.value_or(find_narrow_owner(**table, directory.get_id(), anchor.bucket(), 0));
   save_grant(rows, directory.get_id(), holder, all_buckets);
   if (holder == shard.id) save_local_range(shard, rows, directory);
 }

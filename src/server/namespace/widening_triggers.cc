@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "layout/narrow_layout.h"
+#include "namespace/interim_holder.h"
 
 namespace hlfs {
 namespace {
@@ -62,9 +63,13 @@ bool WideningTriggers::start_widening(FileId directory_id, bool moves_entries) {
 Status WideningTriggers::check_entry_limit(Batch& rows, FileId directory_id) {
   const proto::Range range = peek_range(rows, directory_id);
   if (!range.is_narrow()) return {};
-  const size_t limit = shard_.options.widening_entry_count * (has_large_renames(range) ? kRenamingEntryFactor : 1);
-  if (range.entry_count() >= limit || range.added_entry_count() >= kAddedEntryFactor * limit)
-    start_widening(directory_id);
+  const auto exceeds_limit = [&](size_t limit) {
+    return range.entry_count() >= limit || range.added_entry_count() >= kAddedEntryFactor * limit;
+  };
+  size_t limit = shard_.options.widening_entry_count;
+  if (!exceeds_limit(limit)) return {};
+  if (has_large_renames(range) || would_widen_to_full_shards(shard_)) limit *= kRenamingEntryFactor;
+  if (exceeds_limit(limit)) start_widening(directory_id);
   if (range.entry_count() < 2 * limit) return {};
   count_event<"widening.new_entry_refused">();
   return make_error(ErrorCode::kConflict, "directory_id={} takes no new entry until its layout is widened",
@@ -100,7 +105,8 @@ void count_renamed_bytes(Batch& rows, const proto::NameReference& source, const 
 void WideningTriggers::check_byte_limit(Batch& rows, FileId directory_id) {
   const proto::Range range = peek_range(rows, directory_id);
   const uint64_t limit = shard_.options.widening_bytes * (has_large_renames(range) ? kRenamingByteFactor : 1);
-  if (range.is_narrow() && range.written_bytes() >= limit && start_widening(directory_id))
+  if (range.is_narrow() && range.written_bytes() >= limit && !would_widen_to_full_shards(shard_) &&
+      start_widening(directory_id))
     count_event<"widening.started_by_bytes">();
 }
 
@@ -117,6 +123,10 @@ void WideningTriggers::count_request(FileId directory_id, NameHash hash) {
   if (const proto::Range range = peek_range(rows, directory_id);
       has_large_renames(range) &&
       load->request_count - shard_.options.hot_request_count < kRenamingRequestsPerEntry * range.entry_count()) {
+    return;
+  }
+  if (would_widen_to_full_shards(shard_)) {
+    loads_.erase(directory_id);
     return;
   }
   if (!start_widening(directory_id, /*moves_entries=*/true)) return;

@@ -2,6 +2,7 @@
 
 #include "common/event_counter.h"
 #include "namespace/inode.h"
+#include "namespace/interim_holder.h"
 #include "rebalance/precopied_blobs.h"
 #include "rebalance/repair.h"
 
@@ -34,11 +35,13 @@ Rebalancer::Rebalancer(NamespaceShard& shard, Coordinator& coordinator, ServerLi
       shard_(shard),
       adopted_epoch_(shard_.read_state().adopted_epoch()),
       limits_(shard_, server_limits),
-      directories_(shard_, {.queue = Queue::kDirectory,
-                            .concurrency = handoff_concurrency_,
-                            .process = [this](QueueItem item) { return update_directory(item.file_id); },
-                            .pass_interval = 20ms,
-                            .get_order_limit = [this] { return limits_.is_paused() ? 0 : adopted_epoch_.value; }}),
+      directories_(shard_,
+                   {.queue = Queue::kDirectory,
+                    .concurrency = handoff_concurrency_,
+                    .process = [this](QueueItem item) { return update_directory(item.file_id); },
+                    .pass_interval = 20ms,
+                    .get_order_limit = [this] { return limits_.is_paused() ? 0 : adopted_epoch_.value; },
+                    .is_postponed = [this](QueueItem item) { return is_handoff_postponed(shard_, item.file_id); }}),
       layout_moves_(shard_, make_move_settings(Queue::kLayoutMisplaced, 0s)),
       rename_moves_(shard_, make_move_settings(Queue::kRenameMisplaced, shard_.options.move_delay)),
       repairs_(shard_, {.queue = Queue::kRepair, .concurrency = repair_concurrency_, .process = [this](QueueItem item) {
@@ -168,6 +171,7 @@ void Rebalancer::add_to_report(Batch& rows, proto::ShardReport& report) {
   const uint64_t oldest_epoch = get_first_order(rows, Queue::kDirectory);
   report.set_has_outdated_directories((oldest_epoch != 0 && oldest_epoch < adopted_epoch_) ||
                                       shard_.widening.has_pending_requests());
+  report.set_has_only_postponed_handoffs(directories_.has_only_postponed_items());
   const uint64_t stored_epoch = report.state().adopted_epoch();  // That of new directories.
   report.set_oldest_used_epoch(oldest_epoch == 0 ? stored_epoch : std::min(oldest_epoch, stored_epoch));
   const uint64_t layout_index =

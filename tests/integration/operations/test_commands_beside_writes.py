@@ -17,14 +17,25 @@ def write_run(client, directory):
     client.write_bytes(f"{directory}/result", os.urandom(1 << 20))
 
 
+def fill_and_grow_cluster(cluster):
+    cluster.create_cluster(["size=160m"] * 3, create_options=["--shards-per-server", 1])
+    cluster.run("mkdir", *(f"/empty{index}" for index in range(24)))
+    assert list_failed_paths(cluster, [f"/old{index}" for index in range(160)], write_run, 10) != []
+    cluster.run("rebalance", "limit", 0.03)  # The rebalance of a large archive lasts for hours.
+    cluster.run("cluster", "join", *start_servers_in_domains(cluster, {index: index for index in range(3, 6)}))
+
+
 def test_new_directories_use_the_space_of_servers_that_join_a_full_cluster(tmp_path, narrow_directories):
     with SeparateServers(tmp_path, 6) as cluster:
-        cluster.create_cluster(["size=160m"] * 3, create_options=["--shards-per-server", 1])
+        fill_and_grow_cluster(cluster)
+        assert list_failed_paths(cluster, RUN_DIRECTORIES[:48], write_run, 10) == []
+
+
+def test_existing_directories_use_the_space_of_servers_that_join_a_full_cluster(tmp_path, narrow_directories):
+    with SeparateServers(tmp_path, 6) as cluster:
+        fill_and_grow_cluster(cluster)
         with expect_failure("full-cluster-refuses-writes-during-growth", is_intermittent=True):
-            assert list_failed_paths(cluster, [f"/old{index}" for index in range(160)], write_run, 10) != []
-            cluster.run("rebalance", "limit", 0.03)  # The rebalance of a large archive lasts for hours.
-            cluster.run("cluster", "join", *start_servers_in_domains(cluster, {index: index for index in range(3, 6)}))
-            assert list_failed_paths(cluster, RUN_DIRECTORIES[:48], write_run, 10) == []
+            assert list_failed_paths(cluster, [f"/empty{index}" for index in range(24)], write_run, 10) == []
 
 
 def test_fsck_finishes_beside_writes(start_cluster):

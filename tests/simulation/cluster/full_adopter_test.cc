@@ -3,11 +3,20 @@
 #include "client/path_client.h"
 #include "simulation/simulated_cluster.h"
 #include "support/assertions.h"
+#include "support/expected_events.h"
 
 namespace hlfs {
 namespace {
 
 constexpr size_t kFileCount = 300;
+
+void fill_drives(SimulatedCluster& cluster, size_t full_count) {
+  for (size_t index = 0; index < full_count; ++index) {
+    SimulatedDrive& drive = cluster.get_server(index).get_drive();
+    drive.get_options().capacity_bytes = drive.get_used_bytes() * 111 / 100;  // The reserve is a tenth.
+  }
+  cluster.get_simulator().run_for(5s);
+}
 
 void write_files_and_fill_drives(SimulatedCluster& cluster, size_t full_count) {
   PathClient client(cluster.add_client().get_client());
@@ -15,11 +24,7 @@ void write_files_and_fill_drives(SimulatedCluster& cluster, size_t full_count) {
     const Buffer content(fmt::format("file={:x<199995}", index));
     ASSERT_OK(cluster.run_task(client.write_file(fmt::format("/{}", index), content)));
   }
-  for (size_t index = 0; index < full_count; ++index) {
-    SimulatedDrive& drive = cluster.get_server(index).get_drive();
-    drive.get_options().capacity_bytes = drive.get_used_bytes() * 111 / 100;  // The reserve is a tenth.
-  }
-  cluster.get_simulator().run_for(5s);
+  fill_drives(cluster, full_count);
 }
 
 // The parameter is the number of shards per server.
@@ -41,6 +46,39 @@ TEST_P(FullAdopterTest, JoinRelievesAFullClusterAfterAWeightChange) {
   EXPECT_OK(cluster.run_task(cluster.get_admin().wait_for_rebalance(2min)));
   EXPECT_OK(cluster.check_convergence());
   EXPECT_EQ(cluster.run_fsck().value().file_count, kFileCount);
+}
+
+// Each directory exceeds the limit at which it widens. The final check requires that they have all reached their
+// owners.
+TEST_P(FullAdopterTest, NewDirectoriesUseTheSpaceOfJoinedServers) {
+  const ExpectedEvents events{"range.interim_holder_selected"};
+  SimulatedClusterOptions options{
+      .server_count = 3, .shards_per_server = GetParam(), .creates_wide_directories = false};
+  options.server.shard.widening_entry_count = 2;
+  SimulatedCluster cluster(options);
+  ASSERT_NO_FATAL_FAILURE(write_files_and_fill_drives(cluster, 3));
+  fill_drives(cluster, 3);  // The flushes have freed some space.
+  PathClient client(cluster.add_client().get_client());
+  EXPECT_ERROR(cluster.run_task(client.create_directory("/refused")), ErrorCode::kNoSpace);
+  const auto set_bandwidth = [&](uint64_t bytes_per_second) {
+    proto::ChangeClusterRequest request;
+    request.set_bytes_per_second(bytes_per_second);
+    return cluster.run_task(cluster.get_admin().change_cluster(request));
+  };
+  ASSERT_OK(set_bandwidth(1 << 10));
+  ASSERT_OK(cluster.run_task(cluster.add_servers(6)));
+  constexpr size_t kNewFileCount = 60;
+  for (size_t index = 0; index < kNewFileCount; ++index) {
+    const std::string directory = fmt::format("/new{}", index / 6);
+    if (index % 6 == 0) ASSERT_OK(cluster.run_task(client.create_directory(directory)));
+    const Buffer content(std::string(200'000, 'x'));
+    ASSERT_OK(cluster.run_task(client.write_file(fmt::format("{}/{}", directory, index), content)));
+    cluster.get_simulator().run_for(100ms);
+  }
+  ASSERT_OK(set_bandwidth(0));
+  EXPECT_OK(cluster.run_task(cluster.get_admin().wait_for_rebalance(2min)));
+  EXPECT_OK(cluster.check_convergence());
+  EXPECT_EQ(cluster.run_fsck().value().file_count, kFileCount + kNewFileCount);
 }
 
 // The new shard has one of the full servers, and only the moves to it give space to the other one.
