@@ -25,6 +25,10 @@ constexpr Duration kReplacementRetryDelay = 2s;
 constexpr Duration kImportIdleDuration = 3s;
 // A leader change fails one snapshot. After this many consecutive failures, the cause is taken to persist.
 constexpr int kSnapshotFailureLimit = 3;
+// A full follower deletes its rows for a snapshot that is smaller by a quarter and these bytes, which a flush needs.
+constexpr uint64_t kMinimumFreedRowBytes = 2 << 20;
+// The comparison reads the leader's rows, so it pauses for this multiple of its duration.
+constexpr int kComparisonIdleFactor = 50;
 
 RaftNode::DurableState recover_durable_state(SharedLog& log, ShardId shard, const StateMachine& state) {
   RaftNode::DurableState durable = log.take_replayed_state(shard);
@@ -219,7 +223,8 @@ void Replica::tick(const DiskCondition& disk) {
                               has_unconfirmed_writes() && log_.get_file().is_short_of_space();
   const bool is_snapshot_due =
       (has_damaged_rows() && now >= next_replacement_time_) || is_log_blocked ||
-      (reserve_guard_.is_snapshot_due() && node_.get_commit_index() > node_.get_written_index());
+      (reserve_guard_.is_snapshot_due() && (node_.get_commit_index() > node_.get_written_index() ||
+                                            (checkpoint_error_ && checkpoint_error_->code == ErrorCode::kNoSpace)));
   if (is_snapshot_due && leader && !node_.is_leader() && snapshot_task_.empty()) {
     snapshot_task_.spawn(catch_up_by_snapshot(*leader));
   }
@@ -417,6 +422,7 @@ Task<> Replica::write_checkpoint() {
 
 Task<> Replica::catch_up_by_snapshot(ServerId source) {
   sweeper_.suspend();
+  has_outdated_rows_ = false;
   const Instant start_time = context_.runtime.get_time();
   SnapshotDownload download(context_, shard_, source, node_, state_, blobs_, reserve_guard_);
   is_replacing_damaged_rows_ = has_damaged_rows() && !node_.get_snapshot_source();
@@ -437,7 +443,17 @@ Task<> Replica::catch_up_by_snapshot(ServerId source) {
   count_event<"replication.snapshot_failed">();
   snapshot_error_ = status.error();
   ++snapshot_failure_count_;
+  if (may_delete_rows_for_space() && !has_damaged_rows()) co_await compare_row_sizes(download);
   co_await sleep_for(context_.runtime, has_error(status, ErrorCode::kNoSpace) ? 2s : 200ms);
+}
+
+Task<> Replica::compare_row_sizes(SnapshotDownload& download) {
+  const Instant start_time = context_.runtime.get_time();
+  const uint64_t row_bytes = state_.get_store().estimate_size();
+  const uint64_t usable_bytes = (row_bytes - std::min(row_bytes, flushing_bytes_ + unflushed_bytes_)) / 4 * 3;
+  if (usable_bytes <= kMinimumFreedRowBytes || start_time < next_comparison_time_) co_return;
+  has_outdated_rows_ = (co_await download.is_snapshot_smaller(usable_bytes - kMinimumFreedRowBytes)).value_or(false);
+  next_comparison_time_ = start_time + kComparisonIdleFactor * (context_.runtime.get_time() - start_time);
 }
 
 Task<Status> Replica::install_snapshot(DownloadedSnapshot snapshot) {

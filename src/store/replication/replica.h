@@ -86,6 +86,8 @@ class Replica {
   bool has_damaged_rows() const { return state_.get_store().get_damage().has_value(); }
   // Whether snapshots keep failing for lack of space, while the leader has a majority without this replica.
   bool may_delete_rows_for_space() const;
+  // Whether it may, and the leader's rows have shrunk so much that they would fit instead of these.
+  bool should_delete_outdated_rows() const { return has_outdated_rows_ && may_delete_rows_for_space(); }
   // These tasks may outlive the replica.
   Task<Status> verify_rows() { return row_scrubber_.verify_rows(); }
   Task<Result<Buffer>> read_blob(const proto::BlobReference& blob, uint32_t offset, uint32_t length);
@@ -112,6 +114,7 @@ class Replica {
   Task<> end_term_after_read_failure();
   Task<> write_checkpoint();
   Task<> catch_up_by_snapshot(ServerId source);
+  Task<> compare_row_sizes(SnapshotDownload& download);
   Task<Status> install_snapshot(DownloadedSnapshot snapshot);
 
   const ReplicaContext& context_;
@@ -124,6 +127,8 @@ class Replica {
   ReplicaBlobs blobs_;
   AppendGate gate_;
   ReserveGuard reserve_guard_{context_.runtime};
+  bool has_outdated_rows_ = false;  // Until the next attempt to load a snapshot.
+  Instant next_comparison_time_ = Instant::min();
   BlobSweeper sweeper_;
   BlobScrubber scrubber_;
   CopyVerifier copy_verifier_{context_, state_, blobs_, sweeper_, scrubber_};

@@ -131,7 +131,8 @@ class LocalReplicaHost final : public ReplicaHost {
     Cleanup cleanup = Cleanup::kNone;
     std::optional<Error> error;
     bool may_have_quarantined_rows = false;
-    bool had_damaged_rows = false;  // At the last tick.
+    bool needs_space_of_rows = false;  // The cleanup deletes them at once.
+    bool had_damaged_rows = false;     // At the last tick.
     // What the messages since the replica was closed have shown.
     std::set<ServerId> contacts;
     bool has_other_voter = false;
@@ -467,6 +468,13 @@ Task<Status> LocalReplicaHost::remove_replica_files(ShardId shard) {
   slot.replica.reset();
   slot.suspended_rows.reset();
   while (!slot.store.expired()) co_await sleep_for(context_.runtime, kRetryDelay);
+  // The log may be waiting for that space. After a crash, missing rows are damage, and are rebuilt too.
+  if (slot.needs_space_of_rows) {
+    Disk& disk = context_.disks.get_primary();
+    HLFS_CO_TRY(co_await quarantine_directory(disk, get_rows_directory(shard)));
+    HLFS_CO_TRY(co_await remove_quarantined_directories(disk, get_rows_directory(shard), get_rows_directory(shard)));
+    slot.needs_space_of_rows = false;
+  }
   co_await log_->get_file().wait_until_durable(log_->discard_shard(shard));
   HLFS_CO_TRY(co_await quarantine_directory(context_.disks.get_primary(), get_rows_directory(shard)));
   slot.may_have_quarantined_rows = true;
@@ -673,6 +681,10 @@ void LocalReplicaHost::tick() {
     } else if (slot.replica->has_damaged_rows() && slot.replica->may_delete_rows_for_space()) {
       spdlog::error("shard {}: quarantining the damaged rows, to rebuild them", shard);
       count_event<"replication.corrupt_store_discarded">();
+    } else if (slot.replica->should_delete_outdated_rows()) {
+      spdlog::warn("shard {}: deleting the outdated rows, because the leader's smaller ones fit only instead", shard);
+      count_event<"store.outdated_rows_deleted">();
+      slot.needs_space_of_rows = true;
     } else {
       continue;
     }

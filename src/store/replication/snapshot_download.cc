@@ -105,10 +105,22 @@ Task<Result<DownloadedSnapshot>> SnapshotDownload::download_replacement_rows() {
   return download_rows({});
 }
 
+Task<Result<bool>> SnapshotDownload::is_snapshot_smaller(uint64_t limit_bytes) {
+  const uint64_t session = generate_session();
+  uint64_t byte_count = 0;
+  std::string start_key;
+  do {
+    HLFS_CO_TRY_ASSIGN(const proto::SnapshotChunk chunk, co_await read_chunk(session, start_key));
+    for (const proto::RowWrite& row : chunk.rows()) byte_count += row.key().size() + row.value().size();
+    start_key = get_next_start_key(chunk);
+  } while (!start_key.empty() && byte_count < limit_bytes);
+  co_return byte_count < limit_bytes;
+}
+
 Task<Result<DownloadedSnapshot>> SnapshotDownload::download_rows(BlobKey first_unfetched_id) {
   DownloadedSnapshot snapshot;
   HLFS_CO_TRY_ASSIGN(snapshot.loader, co_await state_.get_store().begin_replacement());
-  const uint64_t session = context_.runtime.generate_random() | 1;
+  const uint64_t session = generate_session();
   uint64_t loaded_bytes = 0;
   std::string start_key;
   do {

@@ -37,8 +37,11 @@ class SnapshotDownload {
   Task<Result<DownloadedSnapshot>> download_snapshot();
   // For a replica whose log is current: reads no local row, and leaves the blobs to the sweep.
   Task<Result<DownloadedSnapshot>> download_replacement_rows();
+  // Whether the source's keys and values total less than `limit_bytes`. Reads up to that much, and stores nothing.
+  Task<Result<bool>> is_snapshot_smaller(uint64_t limit_bytes);
 
  private:
+  uint64_t generate_session() const { return context_.runtime.generate_random() | 1; }  // 0 reads without a snapshot.
   Task<Result<proto::SnapshotChunk>> read_chunk(uint64_t session, std::string start_key);
   Task<Result<DownloadedSnapshot>> download_rows(BlobKey first_unfetched_id);
   // Returns an id below which every live blob is now durable here.

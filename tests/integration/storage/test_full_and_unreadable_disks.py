@@ -7,7 +7,6 @@ import subprocess
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs, pause_processes, wait_until
 from separate_servers import SeparateServers
 
@@ -79,8 +78,7 @@ def test_full_follower_receives_deletions_that_follow_many_small_files(tmp_path)
         follower = overfill_follower_and_delete_files(cluster, [2 << 20] * 90 + [ROW_CONTENT_BYTES] * 2300)
         status = cluster.run("status", "--wait", 120, check=False)
         assert follower.poll() is None, cluster.read_log(1)[-2000:]
-        with expect_failure("full-follower-cannot-flush", is_intermittent=True):
-            assert status.returncode == 0, status.stderr
+        assert status.returncode == 0, status.stderr
 
 
 def test_deletions_return_their_space_to_a_server_that_cannot_flush(tmp_path):
@@ -102,8 +100,8 @@ def test_deletions_return_their_space_to_a_server_that_cannot_flush(tmp_path):
 def test_follower_with_no_space_for_a_snapshot_recovers_after_deletions(tmp_path):
     with SeparateServers(tmp_path, 3) as cluster:
         overfill_follower_and_delete_files(cluster, [ROW_CONTENT_BYTES] * 12_000)
-        with expect_failure("small-files-exhaust-reserve", is_intermittent=True):
-            assert cluster.run("status", "--wait", 20, check=False).returncode == 0
+        status = cluster.run("status", "--wait", 120, check=False)
+        assert status.returncode == 0, status.stderr
 
 
 def test_server_allocates_the_holes_of_restored_log_segments(start_cluster):

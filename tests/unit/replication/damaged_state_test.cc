@@ -70,6 +70,35 @@ TEST_F(DamagedStateTest, RowsThatLeaveNoSpaceForTheirReplacementAreDeletedBeside
   }
 }
 
+TEST_F(DamagedStateTest, FullFollowerDeletesItsRowsOnlyForASmallerSnapshot) {
+  constexpr int kRowCount = 600;
+  const auto change_rows = [&](int row_count, const std::optional<std::string>& value) {
+    for (int index = 0; index < row_count; ++index) {
+      proto::Command command;
+      proto::RowWrite& write = *command.add_writes();
+      write.set_key(fmt::format("large{}", index));
+      if (value) write.set_value(*value);
+      cluster_->find_service(cluster_->find_leader().value())->propose_command(command);
+      get_simulator().run_for(10ms);
+    }
+  };
+  const uint64_t initial_count = get_event_counts()["store.outdated_rows_deleted"];
+  const auto count_deletions = [&] { return get_event_counts()["store.outdated_rows_deleted"] - initial_count; };
+  start_cluster({});
+  change_rows(kRowCount, std::string(16 << 10, 'v'));
+  get_simulator().run_for(5s);
+  get_drive(1).get_options().capacity_bytes = get_drive(1).get_used_bytes() * 101 / 100;
+  get_simulator().run_for(1s);
+  change_rows(kRowCount / 10, std::nullopt);
+  get_simulator().run_for(2min);
+  EXPECT_EQ(count_deletions(), 0);
+
+  change_rows(kRowCount * 3 / 4, std::nullopt);
+  get_simulator().run_for(2min);
+  EXPECT_EQ(count_deletions(), 1);
+  ASSERT_EQ(cluster_->wait_for_convergence(), "");
+}
+
 TEST_F(DamagedStateTest, ReplacementWhoseCommitFailsIsNotInstalled) {
   const auto count_uncommitted_installations = [] {
     const auto counts = get_event_counts();
