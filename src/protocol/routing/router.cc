@@ -371,9 +371,16 @@ Task<Status> Router::run_attempts(ShardId shard, ShardCall& call, proto::ShardRe
     }
     Task<Status> attempt =
         reply.error().is_unconfirmed() ? run_serial_attempt(shard, call, reply) : run_attempt(shard, call, reply);
+    const Instant start_time = runtime_.get_time();
     Status status = co_await attempt;
-    if (status || !is_transient_refusal(status.error().code) || call.delivery == Delivery::kAtMostOnce)
+    if (status || call.delivery == Delivery::kAtMostOnce) co_return status;
+    if (has_error(status, ErrorCode::kNoSpace) && call.retry_delay > 0s) {
+      // An attempt that the deadline interrupts would have an unknown outcome.
+      const Duration margin = call.retry_delay + kMaximumRetryDelay + 4 * (runtime_.get_time() - start_time);
+      if (call.deadline - runtime_.get_time() <= margin) co_return status;
+    } else if (!is_transient_refusal(status.error().code)) {
       co_return status;
+    }
     if (call.expiry_limit && has_error(status, ErrorCode::kRequestExpired)) co_return status;
     // With kOverloaded, the delay is a wait in an advancing queue.
     if (has_error(status, ErrorCode::kOverloaded))

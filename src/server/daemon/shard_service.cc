@@ -201,6 +201,9 @@ class ShardService::Implementation {
         Status status = co_await dispatch_request(request);
         if (has_error(status, ErrorCode::kNoSpace) && request.message.has_request_id()) {
           status = co_await confirm_lack_of_space(std::move(status));
+        } else if (has_error(status, ErrorCode::kUnreachable) && is_upload_blocked_by_space(request)) {
+          request.retry_delay = kSpaceMeasurementDelay;
+          status = make_error(ErrorCode::kNoSpace, "shard {} has a full member, and another one is down", shard_.id);
         }
         finish_execution(request, status);
       }
@@ -251,6 +254,12 @@ class ShardService::Implementation {
     if (shard_.leadership.is_full() && shard_.router.get_maps().get_newest_epoch() == epoch) co_return refusal;
     count_event<"shard.outdated_space_report_detected">();
     co_return make_error(ErrorCode::kConflict, "shard {} has free space again", shard_.id);
+  }
+
+  // Whether the write can succeed once a member returns, or a full one has space. See ShardError.retry_delay_ms.
+  bool is_upload_blocked_by_space(const Request& request) const {
+    return request.message.has_request_id() && request.call.get_payload().size() > shard_.options.inline_write_bytes &&
+           !shard_.leadership.list_full_voters().empty() && !shard_.leadership.are_members_caught_up();
   }
 
   // `arrival_index` was the next log index when `request` arrived.

@@ -2,7 +2,6 @@
 import errno
 import os
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs, wait_until
 from separate_servers import SeparateServers
 from test_full_and_unreadable_disks import fill_file_system
@@ -23,5 +22,4 @@ def test_upload_beside_a_full_follower_and_a_dead_member_does_not_time_out(tmp_p
                 client.write_bytes("/file", os.urandom(1 << 20))
             except OSError as error:
                 error_number = error.errno
-        with expect_failure("upload-waits-beside-full-follower", is_intermittent=True):
-            assert error_number in (None, errno.ENOSPC)
+        assert error_number in (None, errno.ENOSPC)
