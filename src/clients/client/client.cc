@@ -217,11 +217,12 @@ Task<Result<Attributes>> Client::link(FileId file_id, EntryName target, LeaseUse
 }
 
 Task<Result<Attributes>> Client::remove_entry(EntryName name, bool is_directory, std::optional<FileId> expected_id,
-                                              LeaseUse* lease_use, std::optional<Instant> expiry_limit) {
+                                              LeaseUse* lease_use, std::optional<Instant> expiry_limit, bool is_bulk) {
   HLFS_CO_TRY(validate_name(name.name));
   proto::ShardRequest request;
   *request.mutable_remove()->mutable_name() = state_->session.make_reference(name);
   request.mutable_remove()->set_is_directory(is_directory);
+  request.mutable_remove()->set_is_bulk(is_bulk);
   const auto set_file_id = [](proto::ShardRequest& remove, FileId id) { remove.mutable_remove()->set_file_id(id); };
   HLFS_CO_TRY_ASSIGN(auto reply, co_await state_->names.call_named_file(name, std::move(request), set_file_id,
                                                                         expected_id, lease_use, expiry_limit));

@@ -92,9 +92,10 @@ class Client {
   Task<Status> unlink(EntryName name, std::optional<FileId> expected_id = {}, LeaseUse* lease_use = nullptr);
   Task<Status> remove_directory(EntryName name, std::optional<FileId> expected_id = {}, LeaseUse* lease_use = nullptr);
   // Either of them. Returns the attributes that the file has afterwards, as without shows_changed_link_counts. With
-  // `expiry_limit`, it has no effect after that time, and may fail with kRequestExpired.
+  // `expiry_limit`, it has no effect after that time, and may fail with kRequestExpired. See Remove.is_bulk.
   Task<Result<Attributes>> remove_entry(EntryName name, bool is_directory, std::optional<FileId> expected_id,
-                                        LeaseUse* lease_use, std::optional<Instant> expiry_limit = {});
+                                        LeaseUse* lease_use, std::optional<Instant> expiry_limit = {},
+                                        bool is_bulk = false);
   // Returns the attributes of the renamed file. Fails with kUnexpectedFile if one of `preconditions` does not hold.
   Task<Result<Attributes>> rename(EntryName source, EntryName target, RenameMode mode = RenameMode::kReplace,
                                   RenamePreconditions preconditions = {}, LeaseUse* lease_use = nullptr);

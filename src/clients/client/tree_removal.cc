@@ -9,7 +9,12 @@
 namespace hlfs {
 namespace {
 
-constexpr size_t kTaskLimit = 1024;
+// Beyond this many names, the servers admit the removals as background work.
+constexpr uint64_t kForegroundRemovalCount = 1024;
+// The concurrency falls while removals take longer than this, so that they do not expire in a server's queue.
+constexpr Duration kTargetRemovalDuration = 250ms;
+constexpr size_t kMinimumTaskLimit = 64;
+constexpr size_t kMaximumTaskLimit = 1024;
 
 // A directory that the removal has entered.
 struct TreeDirectory {
@@ -50,7 +55,7 @@ Task<Status> verify_ancestors(Client& client, TreeDirectory* parent, LeaseUse* u
 // Removes `name` while `parent` is in the tree: the rename of an ancestor waits for the pin of its lease, and the
 // request expires with the leases. Fails with kRequestExpired or kLeaseUnconfirmed if it can be repeated.
 Task<Status> try_remove_name(Client& client, TreeDirectory* parent, const EntryName& name, const DirectoryEntry& entry,
-                             LeaseUse* use) {
+                             LeaseUse* use, bool is_bulk) {
   HLFS_CO_TRY(co_await verify_ancestors(client, parent, use));
   std::vector<ScopeGuard> pins;
   std::optional<Instant> expiry_limit;
@@ -60,7 +65,7 @@ Task<Status> try_remove_name(Client& client, TreeDirectory* parent, const EntryN
     expiry_limit = std::min(*expiry, expiry_limit.value_or(*expiry));
   }
   const bool is_directory = entry.type == proto::FILE_TYPE_DIRECTORY;
-  HLFS_CO_TRY(co_await client.remove_entry(name, is_directory, entry.file_id, use, expiry_limit));
+  HLFS_CO_TRY(co_await client.remove_entry(name, is_directory, entry.file_id, use, expiry_limit, is_bulk));
   co_return Status();
 }
 
@@ -90,10 +95,15 @@ class TreeRemover {
     Runtime& runtime = client_.get_runtime();
     const Instant start_time = runtime.get_time();
     Backoff backoff(runtime, 1ms, 250ms);
+    const bool is_bulk = ++started_count_ > kForegroundRemovalCount;
+    const ScopeGuard on_finish([&] {
+      if (is_bulk) adjust_task_limit(runtime.get_time() - start_time);
+    });
     for (int unconfirmed_count = 0;;) {
       LeaseUse use;
       const bool uses_leases = unconfirmed_count < PathWalker::kLeasedAttemptCount;
-      const Status status = co_await try_remove_name(client_, parent, name, entry, uses_leases ? &use : nullptr);
+      const Status status =
+          co_await try_remove_name(client_, parent, name, entry, uses_leases ? &use : nullptr, is_bulk);
       if (status) progress_time_ = runtime.get_time();
       if (has_error(status, ErrorCode::kLeaseUnconfirmed)) {
         ++unconfirmed_count;
@@ -117,7 +127,7 @@ class TreeRemover {
       for (DirectoryEntry& entry : *page) {
         if (!status_) break;
         // Without a free task the caller does the work, so that nested directories cannot deadlock.
-        if (task_count_ < kTaskLimit) {
+        if (task_count_ < task_limit_) {
           children.spawn(run_counted_task(remove_entry(&directory, directory.id, std::move(entry))));
         } else {
           co_await remove_entry(&directory, directory.id, std::move(entry));
@@ -128,6 +138,11 @@ class TreeRemover {
     co_return page.map([](const auto& /*entries*/) {});
   }
 
+  void adjust_task_limit(Duration removal_duration) {
+    task_limit_ = std::clamp(removal_duration > kTargetRemovalDuration ? task_limit_ - 1 : task_limit_ + 1,
+                             kMinimumTaskLimit, kMaximumTaskLimit);
+  }
+
   Task<> run_counted_task(Task<> task) {
     ++task_count_;
     co_await task;
@@ -136,7 +151,9 @@ class TreeRemover {
 
   Client& client_;
   std::atomic<uint64_t>& removed_count_;
+  uint64_t started_count_ = 0;
   size_t task_count_ = 0;
+  size_t task_limit_ = kMaximumTaskLimit;
   Instant progress_time_ = Instant::min();  // Of the latest removal.
   Status status_;
 };

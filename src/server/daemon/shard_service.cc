@@ -46,7 +46,8 @@ constexpr Duration kSpaceMeasurementDelay = 2 * RaftOptions().tick_interval;
 
 bool is_foreground_request(const Request& request) {
   return request.call.get_role() < Role::kServer && !request.message.has_get_report() && !request.message.has_ping() &&
-         !request.message.has_poll_orphans() && !request.message.has_renew_leases();
+         !request.message.has_poll_orphans() && !request.message.has_renew_leases() &&
+         !request.message.remove().is_bulk();
 }
 
 // Whether a shard with ShardRecord.awaits_rebuild executes the request: it reveals and changes no file, finishes an
@@ -189,7 +190,11 @@ class ShardService::Implementation {
 
   Task<> serve_request(proto::ShardRequest message, IncomingCall call) {
     Request request(shard_, std::move(message), std::move(call));
-    const bool is_measured = is_metadata_mutation(request.message, request.call, shard_.options);
+    RebalanceLimits& limits = rebalancer_.get_limits();
+    const bool is_bulk = request.message.remove().is_bulk();
+    ScopeGuard admission;
+    if (is_bulk) admission = co_await limits.admit_removal();
+    const bool is_measured = !is_bulk && is_metadata_mutation(request.message, request.call, shard_.options);
     const Instant start_time = shard_.runtime.get_time();
     const LogIndex arrival_index = shard_.leadership.get_next_index();
     {
@@ -219,7 +224,7 @@ class ShardService::Implementation {
     request.reply.set_may_be_outdated(proof == TermProof::kNone && may_be_outdated(request));
     request.reply.set_term(shard_.leadership.get_term());
     const Duration latency = shard_.runtime.get_time() - start_time;
-    RebalanceLimits& limits = rebalancer_.get_limits();
+    admission = {};
     if (rpc_.is_overloaded()) limits.scheduler.record_overload();
     if (is_measured) limits.record_mutation(latency);
     if (is_foreground_request(request)) limits.record_request(start_time + latency);

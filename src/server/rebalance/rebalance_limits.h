@@ -17,11 +17,16 @@ uint64_t count_blob_bytes(const Blobs& blobs) {
   return byte_count;
 }
 
+// A user waits for the removal of a tree, so it yields less than a rebalance. See journal/bulk-removal.md.
+inline constexpr SchedulerSettings kRemovalSchedulerSettings{
+    .minimum_window = 0.1, .initial_window = 1, .maximum_window = 8, .idle_window = 64, .latency_factor = 1.5};
+
 // What the shards of one server share.
 struct ServerLimits {
-  explicit ServerLimits(Runtime& runtime) : scheduler(runtime) {}
+  explicit ServerLimits(Runtime& runtime) : scheduler(runtime), removal_scheduler(runtime, kRemovalSchedulerSettings) {}
 
   BackgroundScheduler scheduler;
+  BackgroundScheduler removal_scheduler;
   BandwidthUsers bandwidth_users;
   // See TransitLimiter.
   size_t receiving_shard_count = 0;
@@ -34,6 +39,7 @@ struct RebalanceLimits {
   RebalanceLimits(Shard& limited_shard, ServerLimits& server_limits)
       : shard(limited_shard),
         scheduler(server_limits.scheduler),
+        removal_scheduler(server_limits.removal_scheduler),
         incoming_blobs(server_limits.receiving_shard_count),
         outgoing_blobs(server_limits.sending_shard_count),
         bandwidth(limited_shard, server_limits.bandwidth_users, waits) {}
@@ -45,17 +51,21 @@ struct RebalanceLimits {
   // Records the latency of a client's mutation without a data transfer.
   void record_mutation(Duration latency) {
     scheduler.record_mutation(latency, [this] { return shard.read_state().layout_misplaced_count() > 0; });
+    removal_scheduler.record_mutation(latency, [] { return false; });
   }
   // Records a client's request of any kind. Most calls need no lock.
   void record_request(Instant time) {
     if (time < next_request_record_time) return;
     next_request_record_time = time + 100ms;
     scheduler.record_request();
+    removal_scheduler.record_request();
   }
 
   Task<ScopeGuard> admit_step(WorkKind kind, size_t cost = 1, bool is_continuation = false) {
     return wait_for_scheduler({shard.id, kind}, cost, is_continuation);
   }
+  // See Remove.is_bulk. The removals of all shards form batches together, because they share the syncs of the log.
+  Task<ScopeGuard> admit_removal() { return removal_scheduler.admit_step({}); }
   // Admits a step of a move, except its blobs.
   Task<ScopeGuard> admit_move(ShardId destination, size_t cost = 1, bool is_continuation = false) {
     return wait_for_scheduler({shard.id, WorkKind::kMove, destination}, cost, is_continuation);
@@ -74,6 +84,7 @@ struct RebalanceLimits {
 
   Shard& shard;
   BackgroundScheduler& scheduler;
+  BackgroundScheduler& removal_scheduler;
   WaitCounter waits;
   Instant next_request_record_time = Instant::min();
   const uint32_t shard_count = get_shards_per_server(*shard.router.get_maps().get_map());

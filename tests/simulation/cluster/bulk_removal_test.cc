@@ -1,0 +1,49 @@
+// The removal of a large tree is background work of the servers.
+#include "client/path_client.h"
+#include "client/tree_removal.h"
+#include "rebalance/rebalance_limits.h"
+#include "simulation/simulated_cluster.h"
+#include "support/assertions.h"
+
+namespace hlfs {
+namespace {
+
+constexpr size_t kFileCount = 5000;
+constexpr uint64_t kForegroundRemovalCount = 1024;
+
+Task<> create_tree(PathClient& client) {
+  EXPECT_OK(co_await client.create_directory("/tree"));
+  std::vector<Task<Result<Attributes>>> creations;
+  creations.reserve(kFileCount);
+  for (size_t index = 0; index < kFileCount; ++index)
+    creations.push_back(client.create_file(fmt::format("/tree/{}", index)));
+  for (const auto& result : co_await wait_for_all(std::move(creations))) EXPECT_OK(result);
+}
+
+Task<> remove_all_files(PathClient& client, std::atomic<uint64_t>& removed_count) {
+  EXPECT_OK(co_await remove_tree(client, "/tree", removed_count));
+}
+
+TEST(BulkRemovalTest, FewRemovalsPrecedeEachMutationOfAnotherClient) {
+  SimulatedCluster cluster({.server_count = 1, .server = {.cluster_id = 1}});
+  PathClient remover(cluster.add_client().get_client());
+  PathClient writer(cluster.add_client().get_client());
+  cluster.run_task(create_tree(remover));
+  ASSERT_OK(cluster.run_task(writer.create_file("/first")));
+  std::atomic<uint64_t> removed_count = 0;
+  TaskScope tasks;
+  tasks.spawn(remove_all_files(remover, removed_count));
+  uint64_t maximum_count = 0;
+  for (size_t index = 0; !tasks.empty(); ++index) {
+    const uint64_t initial_count = removed_count;
+    ASSERT_OK(cluster.run_task(writer.create_file(fmt::format("/{}", index))));
+    if (initial_count > kForegroundRemovalCount) maximum_count = std::max(maximum_count, removed_count - initial_count);
+  }
+  EXPECT_EQ(removed_count, kFileCount + 1);
+  // A mutation can overlap three consecutive windows.
+  EXPECT_GT(maximum_count, 0);
+  EXPECT_LE(maximum_count, 3 * kRemovalSchedulerSettings.maximum_window * kRebalanceBatchSize);
+}
+
+}  // namespace
+}  // namespace hlfs
