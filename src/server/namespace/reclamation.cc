@@ -31,7 +31,7 @@ uint64_t count_scarce_copied_bytes(Shard& shard, FileId file_id, const std::stri
           for (const proto::BlobReference& blob : collect_blobs(parse_row<proto::Block>(value)))
             blob_bytes += blob.size();
         }
-        return ++row_count < shard.options.batch_row_count;
+        return ++row_count < shard.options.batch_row_count && row_bytes < get_removal_limit_bytes(shard.options);
       });
   return row_bytes >= std::max(kMinimumPostponedBytes, blob_bytes) ? row_bytes : 0;
 }
