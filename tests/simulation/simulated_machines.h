@@ -37,13 +37,20 @@ class SimulatedWitness final : public Witness, public MapIdentity {
   Result<ReplacedLog> read_replaced_log(uint64_t creation_id, ServerId server) override {
     return read_progress(creation_id, server).value() ? last_update.replaced_log : ReplacedLog{};
   }
-  void start_update(const WitnessUpdate& update) override { last_update = update; }
+  Result<std::set<uint64_t>> read_abandoned_histories(uint64_t creation_id, ServerId /*server*/) override {
+    return abandoned_history_ids[creation_id];
+  }
+  void start_update(const WitnessUpdate& update) override {
+    last_update = update;
+    abandoned_history_ids[update.creation_id].merge(std::set(update.abandoned_history_ids));
+  }
   std::optional<bool> is_writable() const override { return true; }
   // Lets the next start accept an old drive, as if the whole machine had returned to an image.
   void erase_progress() { last_update.progress.log_sequence = last_update.last_map.version = 0; }
 
   WitnessUpdate last_update;
   std::optional<LogProgress> upgrade;
+  std::map<uint64_t, std::set<uint64_t>> abandoned_history_ids;  // By creation id.
   uint64_t maximum_writable_version = UINT64_MAX;
 };
 

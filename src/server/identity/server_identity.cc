@@ -288,8 +288,9 @@ Task<> ServerIdentity::update_witness(uint64_t durable_log_sequence, Timestamp w
   // The log of a restored directory grows too, so only a sequence that it never reaches preserves the evidence.
   const uint64_t sequence = is_restored_ ? UINT64_MAX : record_.log_sequence_offset() + durable_log_sequence;
   const LogProgress progress{witnessed_history_id_, sequence};
-  witness_.start_update(
-      {options_.listen_address, get_creation_id(), *get_server_id(), last_map_, progress, replaced_log_});
+  const auto& abandoned_ids = stored_map_->abandoned_history_ids();
+  witness_.start_update({options_.listen_address, get_creation_id(), *get_server_id(), last_map_, progress,
+                         replaced_log_, std::set(abandoned_ids.begin(), abandoned_ids.end())});
   const bool has_witness = witness_.is_writable().value_or(record_.has_witness());
   if (has_witness == record_.has_witness()) co_return;
   // The next call repeats a write that has failed.
@@ -300,7 +301,12 @@ std::vector<uint64_t> ServerIdentity::list_known_histories(uint64_t creation_id,
   const auto progress = ignore_read_error(witness_.read_progress(creation_id, id));
   std::vector<uint64_t> ids{progress.value_or(LogProgress{}).history_id, get_restore_plan().history_id()};
   // A copy of disk format 1 has no creation id, so only the address finds the history that it had after its upgrade.
-  if (is_restored_ && get_creation_id() == 0) ids.push_back(last_map_.history_id);
+  // A restore of such a copy makes its history id the creation id.
+  const bool lacks_creation_id = is_restored_ && get_creation_id() == 0;
+  if (lacks_creation_id) ids.push_back(last_map_.history_id);
+  const std::set<uint64_t> abandoned_ids =
+      ignore_read_error(witness_.read_abandoned_histories(lacks_creation_id ? last_map_.history_id : creation_id, id));
+  ids.insert(ids.end(), abandoned_ids.begin(), abandoned_ids.end());
   std::erase(ids, 0);
   return ids;
 }

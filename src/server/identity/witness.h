@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/ids.h"
@@ -34,6 +35,7 @@ struct WitnessUpdate {
   MapIdentity last_map;
   LogProgress progress;
   ReplacedLog replaced_log;
+  std::set<uint64_t> abandoned_history_ids;  // They are added to those of earlier updates.
 
   bool operator==(const WitnessUpdate&) const = default;
 };
@@ -60,7 +62,8 @@ class Witness {
   virtual Result<MapIdentity> read_last_map(const Address& listen_address) = 0;
   virtual Result<std::optional<LogProgress>> read_progress(uint64_t creation_id, ServerId server) = 0;
   virtual Result<ReplacedLog> read_replaced_log(uint64_t creation_id, ServerId server) = 0;
-  // Writes the three records in the background, if they have changed. No effect while an earlier write is in progress.
+  virtual Result<std::set<uint64_t>> read_abandoned_histories(uint64_t creation_id, ServerId server) = 0;
+  // Writes the four records in the background, if they have changed. No effect while an earlier write is in progress.
   virtual void start_update(const WitnessUpdate& update) = 0;
   // Whether the last finished update has succeeded; nullopt before the first one.
   virtual std::optional<bool> is_writable() const = 0;

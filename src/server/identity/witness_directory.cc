@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "common/time.h"
@@ -69,13 +70,35 @@ Result<ReplacedLog> read_replaced_log_file(const std::filesystem::path& path) {
   return log;
 }
 
-// The file is replaced instead of deleted, because that is durable.
+// The file is replaced instead of deleted, because that is durable. Without space for that, no record is safer than one
+// that lists too many shards.
 Status write_replaced_log(const std::filesystem::path& path, const ReplacedLog& log) {
   if (const Result<ReplacedLog> stored = read_replaced_log_file(path); stored && *stored == log) return {};
-  return write_private_file(
+  const Status status = write_private_file(
       path, fmt::format("# The history id and the sequence of a replaced log.\n{}\n{}\n"
                         "# The shards in which that log is still current.\n{}\n",
                         log.progress.history_id, log.progress.log_sequence, fmt::join(log.current_shards, "\n")));
+  if (std::error_code ignored; !status) std::filesystem::remove(path, ignored);
+  return status;
+}
+
+Result<std::set<uint64_t>> read_history_ids(const std::filesystem::path& path) {
+  HLFS_TRY_ASSIGN(const std::vector<uint64_t> numbers, read_numbers(path, 0, /*allows_more=*/true));
+  return std::set(numbers.begin(), numbers.end());
+}
+
+Status add_history_ids(const std::filesystem::path& path, const std::set<uint64_t>& added_ids) {
+  if (added_ids.empty()) return {};
+  std::set<uint64_t> ids = read_history_ids(path).value_or(std::set<uint64_t>());
+  if (std::ranges::includes(ids, added_ids)) return {};
+  ids.insert(added_ids.begin(), added_ids.end());
+  return write_private_file(path,
+                            fmt::format("# The histories that restores have abandoned.\n{}\n", fmt::join(ids, "\n")));
+}
+
+Status write_last_map(const std::filesystem::path& path, const MapIdentity& map) {
+  if (read_map_identity(path).value_or(MapIdentity{}) == map) return {};
+  return write_map_identity(path, "The version of the last cluster map that an hlfs server stored.", map);
 }
 
 }  // namespace
@@ -95,6 +118,10 @@ std::filesystem::path WitnessDirectory::get_progress_path(uint64_t creation_id, 
 
 std::filesystem::path WitnessDirectory::get_replaced_log_path(uint64_t creation_id, ServerId server) const {
   return get_progress_path(creation_id, server).replace_extension(".replaced-log");
+}
+
+std::filesystem::path WitnessDirectory::get_abandoned_histories_path(uint64_t creation_id, ServerId server) const {
+  return get_progress_path(creation_id, server).replace_extension(".abandoned");
 }
 
 Result<MapIdentity> WitnessDirectory::read_version(ServerId server) {
@@ -127,13 +154,20 @@ Result<ReplacedLog> WitnessDirectory::read_replaced_log(uint64_t creation_id, Se
   return read_replaced_log_file(get_replaced_log_path(creation_id, server));
 }
 
+Result<std::set<uint64_t>> WitnessDirectory::read_abandoned_histories(uint64_t creation_id, ServerId server) {
+  return read_history_ids(get_abandoned_histories_path(creation_id, server));
+}
+
 // A sync can take seconds, during which the progress is not recorded. So it syncs only what differs from the files.
+// A failed write skips no other one: the progress is overwritten in place, which also succeeds on a full disk.
 Status WitnessDirectory::write_update(const WitnessUpdate& update) const {
-  HLFS_TRY(write_replaced_log(get_replaced_log_path(update.creation_id, update.server), update.replaced_log));
-  HLFS_TRY(write_progress(get_progress_path(update.creation_id, update.server), update.progress));
-  const std::filesystem::path path = get_last_map_path(update.listen_address);
-  if (read_map_identity(path).value_or(MapIdentity{}) == update.last_map) return {};
-  return write_map_identity(path, "The version of the last cluster map that an hlfs server stored.", update.last_map);
+  for (const Status& status :
+       {write_replaced_log(get_replaced_log_path(update.creation_id, update.server), update.replaced_log),
+        add_history_ids(get_abandoned_histories_path(update.creation_id, update.server), update.abandoned_history_ids),
+        write_progress(get_progress_path(update.creation_id, update.server), update.progress),
+        write_last_map(get_last_map_path(update.listen_address), update.last_map)})
+    HLFS_TRY(status);
+  return {};
 }
 
 void WitnessDirectory::start_update(const WitnessUpdate& update) {

@@ -21,6 +21,7 @@ class WitnessDirectory final : public Witness {
   Result<MapIdentity> read_last_map(const Address& listen_address) override;
   Result<std::optional<LogProgress>> read_progress(uint64_t creation_id, ServerId server) override;
   Result<ReplacedLog> read_replaced_log(uint64_t creation_id, ServerId server) override;
+  Result<std::set<uint64_t>> read_abandoned_histories(uint64_t creation_id, ServerId server) override;
   void start_update(const WitnessUpdate& update) override;
   std::optional<bool> is_writable() const override { return is_writable_; }
 
@@ -29,6 +30,7 @@ class WitnessDirectory final : public Witness {
   std::filesystem::path get_last_map_path(const Address& listen_address) const;
   std::filesystem::path get_progress_path(uint64_t creation_id, ServerId server) const;
   std::filesystem::path get_replaced_log_path(uint64_t creation_id, ServerId server) const;
+  std::filesystem::path get_abandoned_histories_path(uint64_t creation_id, ServerId server) const;
   Status write_update(const WitnessUpdate& update) const;
 
   const std::filesystem::path directory_;
