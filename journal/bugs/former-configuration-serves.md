@@ -17,6 +17,15 @@ disks, its messages and its clock. The first two are equal in both runs, and a l
 second run also stops the first. Only state outside the machines, such as an operator's consent to each such restart, could separate them.
 A running client that has seen a later state of such a shard [is refused](client-outlives-restore.md).
 
+**Check of the proof.** Confirmed by a second model for images with their witness files, with two premises that the proof leaves implicit:
+
+- In the first run the empty server has lost its witness directory too, as a replaced machine has. If only a lost data disk had to catch up without an operator, a rule could wait for one
+  whenever the empty voter has no `.last-map` file. That would stop the second run only if the removed server was reinstalled completely, and no run with images of all voters.
+- The server reads nothing that a hypervisor changes when it restores an image, such as a VM generation id. Such an input would reveal some images, but not those of physical machines.
+
+It has a gap for a server without a writable witness directory. Its old disk does equal a restart, but no promise requires that server to serve. Refusing to vote without a witness would close
+that case, and make a failed system disk cost a voter.
+
 **Refused since.** An old data directory with a current, an empty or a missing witness directory [counts as having lost its log](../history-id.md),
 so the group waits for the operator. The earlier test used an empty one, and the proof above did not apply to it: a data directory can record that it had a witness file.
 

@@ -16,6 +16,10 @@ the same wall time. Disks, messages and clocks are equal for the server and for 
 never existed. So a rule that stops this server also stops every restart of a one-server cluster. The options that were tried are in
 [raft-recovery.md](../raft-recovery.md#an-old-disk-from-the-time-of-one-voter). A cluster that is created with three servers is not affected.
 
+**Check of the proof.** Confirmed by a second model. The image precedes the growth, so nothing that the growth writes can be in it. The clients' configurations can be equal too, because the
+first run's may list servers that never start. The proof extends to images of all servers of any cluster, which equal a power loss. It assumes that the server reads no VM generation id.
+It does not cover backups of 0.2.0: those equal an upgrade, which happens once, so requiring a command for it would cost no automatic restart.
+
 **Refused since.** With an empty or missing witness directory, which the earlier test used, the server [waits for `hlfs cluster restore`](../history-id.md).
 The proof holds only if the witness files are from the same instant as the data directory. The only refusal then left is an operator's consent to every restart of one server.
 
