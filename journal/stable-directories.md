@@ -27,6 +27,16 @@ Before a change, the home recalls the leases at each logged shard, and erases th
 
 If the renewal shard's reply is 200 ms late, the leases in use are renewed at their homes, as before.
 
+## Restores and log resets
+
+A model asked whether a stable lease can outlive the loss of its row. This is from reading the code; no run has shown it.
+
+| Event | What ends the lease |
+|---|---|
+| `cluster restore` | The renewal shard refuses every request of the former history, so the lease expires within 1.75 s. That client then fails all calls |
+| `cluster recover` | The new `recovery_count`. A shard that may have lost the row [serves only after](bugs/recover-without-map-serves-unrepaired.md) the map has raised it |
+| `log/reset` | A shard loses entries this way only if that server is its sole voter. In a cluster of one server, the renewal shard restarts too, and its new term ends the lease. Otherwise a lease can last until its return to the home after a minute, so the procedure requires stopped clients |
+
 ## Options
 
 `workflow_load` on 6 mounts with 25 workers and 167 calls per second each, 12 servers, 20 s after 40 to 60 s of warm-up, one run each on an overloaded machine.

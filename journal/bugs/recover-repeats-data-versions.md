@@ -8,6 +8,6 @@ After `cluster recover`, all 20 files got the versions of their lost writes agai
 **Cause.** Only the marking of a shard for a rebuild raised the map's `recovery_count`, from which new versions start.
 
 **Fix.** Each `cluster recover` raises the count as soon as the map group has a leader. The shards do not wait for that, because they must be able to serve without a map group.
-So a recovery that cannot revive that group still raises nothing.
+So a recovery that cannot revive that group raises nothing, and [leaves the shards down](recover-without-map-serves-unrepaired.md) whose loss it recognizes.
 
 **Test.** `ForcedRecoveryTest.DataVersionDoesNotRepeatAfterAnUnrecognizedLoss`.

@@ -478,9 +478,6 @@ Task<std::set<uint32_t>> AdminClient::mark_shards_for_rebuild(const ClusterSnaps
                                                               std::vector<ServerId> lost_servers) {
   std::set<uint32_t> unmarked_shards;
   const auto is_down = [&](uint32_t id) { return !snapshot.servers[id]; };
-  const std::vector<ServerId> map_members = list_voters(snapshot.map->map_group());
-  // No recovery revives such a map group, and the files must not depend on it.
-  if (2 * std::ranges::count_if(map_members, is_down) >= std::ssize(map_members)) co_return unmarked_shards;
   const auto has_map = [&](uint32_t id) {
     return is_down(id) || snapshot.servers[id]->map_version() >= snapshot.map->version();
   };
