@@ -1,5 +1,7 @@
 #include "daemon/older_copies.h"
 
+#include <functional>
+
 #include "layout/bucket_set.h"
 #include "layout/name_hash.h"
 #include "shard/keys.h"
@@ -64,6 +66,48 @@ std::optional<uint64_t> find_file_id(const LoggedRows& rows, const proto::NameRe
   return 0;
 }
 
+// Calls `visitor` for the rows with `prefix`, from `begin` on, until it returns false.
+void scan_rows(const LoggedRows& rows, const std::string& prefix, std::string begin,
+               const std::function<bool(const std::string& key, const std::string& value)>& visitor) {
+  begin = std::max(prefix, begin);
+  while (const auto key = rows.find_key(begin, make_prefix_end(prefix))) {
+    if (const auto value = rows.get_value(*key); value && !visitor(*key, *value)) return;
+    begin = make_next_key(*key);
+  }
+}
+
+void add_retention(const LoggedRows& rows, ShardId shard, FileId file_id, proto::FindOlderCopiesReply& reply) {
+  const std::string prefix = make_retained_blob_prefix(file_id);
+  if (!rows.find_key(prefix, make_prefix_end(prefix))) return;
+  proto::FindOlderCopiesReply::Retention& retention = *reply.add_retentions();
+  retention.set_shard(shard);
+  retention.set_file_id(file_id);
+  const auto add_name = [&retention](const std::string& key, const std::string& saved_value) {
+    if (saved_value.empty()) return true;  // The name was added after the snapshot.
+    NameInDirectory name = parse_name_key(parse_saved_row_key(key));
+    proto::NameReference& reference = *retention.add_saved_names();
+    reference.set_directory_id(name.directory_id);
+    reference.set_name(std::move(name.name));
+    return false;
+  };
+  const auto layers = parse_row<proto::SnapshotLayers>(rows.get_value(std::string(kSnapshotLayersKey)).value_or(""));
+  for (const proto::SnapshotLayers::Layer& layer : layers.layers())
+    scan_rows(rows, make_saved_row_key(layer.id(), make_file_key(file_id, FileRow::kName)), "", add_name);
+}
+
+proto::ReadOlderCopyReply read_retained_blobs(const LoggedRows& rows, FileId file_id, const std::string& begin) {
+  proto::ReadOlderCopyReply reply;
+  scan_rows(rows, make_retained_blob_prefix(file_id), begin, [&](const std::string& key, const std::string& value) {
+    if (reply.retained_blobs_size() == kPageRowCount) {
+      reply.set_next_key(key);
+      return false;
+    }
+    *reply.add_retained_blobs() = parse_row<proto::RetainedBlob>(value);
+    return true;
+  });
+  return reply;
+}
+
 proto::LogSummary summarize_log(const ReplicaHost& host, ShardId shard) {
   const proto::ReplicaStatus status = host.get_status(shard).value();
   proto::LogSummary log;
@@ -93,6 +137,7 @@ Result<proto::FindOlderCopiesReply> find_older_copies(const ReplicaHost& host,
       entry.set_shard(shard);
     }
     for (const uint64_t file_id : request.file_ids()) {
+      add_retention(*rows, shard, FileId{file_id}, reply);
       std::optional<proto::Inode> inode = find_inode(*rows, FileId{file_id});
       if (!inode) continue;
       proto::FindOlderCopiesReply::Copy& copy = *reply.add_copies();
@@ -107,27 +152,25 @@ Result<proto::FindOlderCopiesReply> find_older_copies(const ReplicaHost& host,
 Result<proto::ReadOlderCopyReply> read_older_copy(const ReplicaHost& host, const proto::ReadOlderCopyRequest& request) {
   const FileId file_id{request.file_id()};
   const std::optional<LoggedRows> rows = LoggedRows::open(host, ShardId{request.shard()});
+  if (rows && request.reads_retained_blobs()) return read_retained_blobs(*rows, file_id, request.begin());
   if (!rows || !find_inode(*rows, file_id))
     return make_error(ErrorCode::kNotFound, "the replica of shard {} lacks file_id={}", request.shard(), file_id);
-  const std::string prefix = make_file_prefix(file_id);
   proto::ReadOlderCopyReply reply;
   size_t byte_count = 0;
-  for (std::string begin = std::max(prefix, request.begin());
-       const auto key = rows->find_key(begin, make_prefix_end(prefix));) {
+  scan_rows(*rows, make_file_prefix(file_id), request.begin(), [&](const std::string& key, const std::string& value) {
     if (reply.has_block() || byte_count >= kPageBytes || reply.rows_size() == kPageRowCount) {
-      reply.set_next_key(*key);
-      break;
+      reply.set_next_key(key);
+      return false;
     }
-    begin = make_next_key(*key);
-    const FileRow kind = parse_file_row_kind(*key);
-    const std::optional<std::string> value = rows->get_value(*key);
-    if (!value || kind == FileRow::kInode || kind == FileRow::kLocks) continue;
-    byte_count += key->size() + value->size();
+    const FileRow kind = parse_file_row_kind(key);
+    if (kind == FileRow::kInode || kind == FileRow::kLocks) return true;
+    byte_count += key.size() + value.size();
     proto::RowWrite& row = *reply.add_rows();
-    row.set_key(*key);
-    row.set_value(*value);
-    if (kind == FileRow::kBlock) *reply.mutable_block() = parse_row<proto::Block>(*value);
-  }
+    row.set_key(key);
+    row.set_value(value);
+    if (kind == FileRow::kBlock) *reply.mutable_block() = parse_row<proto::Block>(value);
+    return true;
+  });
   return reply;
 }
 

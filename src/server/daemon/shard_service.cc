@@ -33,6 +33,7 @@
 #include "shard/retry_schedule.h"
 #include "shard/shard_history.h"
 #include "snapshot/reserve_check.h"
+#include "snapshot/retained_blob_import.h"
 #include "snapshot/snapshot_service.h"
 #include "transaction/participant.h"
 
@@ -454,6 +455,7 @@ class ShardService::Implementation {
       case Operation::kStageRows:
         return handle_stage_rows(shard_, reclaimer_, rebalancer_.get_limits(), staging_space_, request);
       case Operation::kImportRows:
+        if (is_retained_blob_import(request.message.import_rows())) return handle_retained_blob_import(shard_, request);
         return handle_import_rows(shard_, reclaimer_, request);
       case Operation::kPrecopyBlobs:
         return handle_precopy_blobs(shard_, rebalancer_.get_limits(), request);

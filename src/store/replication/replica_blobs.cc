@@ -76,6 +76,9 @@ bool ReplicaBlobs::remove_released_files(const std::optional<Error>& flush_error
   space_trend_.add_sample(context_.disks.get_blob_space(), context_.runtime.get_time());
   const LogIndex commit_index = node_.get_durable_commit_index();
   const bool is_flush_blocked = flush_error && flush_error->code == ErrorCode::kNoSpace;
+  // A restore may have to import them: the copy of the shard to which they have moved can predate that move.
+  const bool may_await_restore = placement_.is_frozen || (node_.is_recovering() && !node_.get_leader());
+  if (may_await_restore && !is_flush_blocked && !is_short_of_space()) return false;
   const LogIndex removable_index =
       is_flush_blocked ? commit_index : std::min(commit_index, state_.get_store().get_durable_index());
   while (!released_files_.empty() && released_files_.front().applied_index <= removable_index) {

@@ -42,7 +42,8 @@ enum QueueNumber : uint8_t {
 };
 
 // The key of a blob fact is shard:4 term:8 sequence:8 BlobSource:1 file_id:8, and its value is size:4 checksum:4.
-enum class BlobSource : uint8_t { kBlobRow, kExtent };
+// The last two kinds have the value shard:4 RetainedBlob. The key of a kForward names the row's target.
+enum class BlobSource : uint8_t { kBlobRow, kExtent, kRetainedRow, kForward };
 
 // Returns the low `width` bytes of `value`, big-endian.
 inline std::string encode_integer(uint64_t value, size_t width) {

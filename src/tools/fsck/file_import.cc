@@ -29,6 +29,13 @@ struct OlderCopy {
   bool is_current = false;  // See SearchResult::current_copies.
 };
 
+// What the replicas have of one file.
+struct FileCopies {
+  std::vector<OlderCopy> inodes;
+  std::vector<std::pair<ServerId, ShardId>> retaining_replicas;  // They have RetainedBlob rows.
+  std::set<ReportedName> saved_names;                            // Names in snapshots.
+};
+
 struct SearchResult {
   std::map<ServerId, proto::FindOlderCopiesReply> replies;
   // They have every write from before the first copy. Any other one may be of a server that was down.
@@ -69,12 +76,13 @@ class FileImporter {
  public:
   FileImporter(AdminClient& admin, std::map<uint64_t, SuspectFile>& suspects,
                const std::function<void(const std::string&)>& report_line)
-      : router_(admin.get_router()), rpc_(admin.get_rpc()), suspects_(suspects), report_line_(report_line) {}
+      : admin_(admin), suspects_(suspects), report_line_(report_line) {}
 
   Task<Status> import_batch(std::span<const FileId> file_ids) {
-    std::map<FileId, std::vector<OlderCopy>> copies = co_await find_copies(file_ids);
+    std::map<FileId, FileCopies> copies;
+    if (is_restore_) copies = co_await find_copies(file_ids);
     std::vector<Task<Status>> tasks;
-    for (const FileId file_id : file_ids) tasks.push_back(import_file(file_id, std::move(copies[file_id])));
+    for (const FileId file_id : file_ids) tasks.push_back(import_file(file_id, std::move(copies[file_id].inodes)));
     for (const Status& status : co_await wait_for_all(std::move(tasks))) HLFS_CO_TRY(status);
     co_return Status{};
   }
@@ -84,7 +92,7 @@ class FileImporter {
     std::vector<FileId> file_ids;
     file_ids.reserve(contents.size());
     for (const LostContent& content : contents) file_ids.emplace_back(content.front().file_id);
-    std::map<FileId, std::vector<OlderCopy>> copies = co_await find_copies(file_ids);
+    std::map<FileId, FileCopies> copies = co_await find_copies(file_ids);
     std::vector<Task<Status>> tasks;
     tasks.reserve(contents.size());
     for (size_t index = 0; index < contents.size(); ++index)
@@ -119,6 +127,8 @@ class FileImporter {
       if (had_other_file[index] || !was_absent[index]) suspects_.at(file_id).replaced_names.insert(name);
     }
   }
+
+  bool is_restore() const { return is_restore_; }
 
   Status check_completeness() const {
     if (missing_count_ == 0) return {};
@@ -163,16 +173,22 @@ class FileImporter {
     co_return result;
   }
 
-  Task<std::map<FileId, std::vector<OlderCopy>>> find_copies(std::span<const FileId> file_ids) {
+  Task<std::map<FileId, FileCopies>> find_copies(std::span<const FileId> file_ids) {
     proto::FindOlderCopiesRequest request;
     for (const FileId file_id : file_ids) request.add_file_ids(file_id);
-    std::map<FileId, std::vector<OlderCopy>> copies;
+    std::map<FileId, FileCopies> copies;
     const SearchResult result = co_await search_servers(std::move(request));
     for (const auto& [server, reply] : result.replies) {
       for (const proto::FindOlderCopiesReply::Copy& copy : reply.copies()) {
         const ShardId shard{copy.shard()};
-        copies[FileId{copy.inode().attributes().file_id()}].push_back(
+        copies[FileId{copy.inode().attributes().file_id()}].inodes.push_back(
             {server, shard, copy.inode(), copy.is_retained(), result.current_copies.contains({server, shard})});
+      }
+      for (const proto::FindOlderCopiesReply::Retention& retention : reply.retentions()) {
+        FileCopies& file = copies[FileId{retention.file_id()}];
+        file.retaining_replicas.emplace_back(server, retention.shard());
+        for (const proto::NameReference& name : retention.saved_names())
+          file.saved_names.insert({name.directory_id(), name.name()});
       }
     }
     co_return copies;
@@ -200,6 +216,15 @@ class FileImporter {
       if (!view.is_retained()) continue;
       retained_generation = std::max(retained_generation.value_or(0), located.get_inode().generation());
       retaining_shards.insert(shard);
+    }
+    if (!is_restore_) {
+      // The rows of a serving shard may have changed between the reads.
+      if (retained_generation || !map_->shards(home).awaits_rebuild() || (!is_moved && suspect.names.empty()))
+        co_return Status{};
+      co_return co_await report_missing_file(
+          file_id, suspect.names,
+          is_moved ? "its shard has lost its arrival, and its source has no copy"
+                   : "its shard has lost its creation, or its name's has lost its removal");
     }
     if (is_moved && (retained_generation || copies.empty() || copies.front().inode.attributes().link_count() > 0)) {
       // An import replaces no retained copy, since it can fail. The file moves to its names later.
@@ -279,37 +304,44 @@ class FileImporter {
     co_return Status{};
   }
 
-  // Returns the blobs of all `copies` of the file.
-  Task<std::vector<BlobOrigin>> list_origins(FileId file_id, const std::vector<OlderCopy>& copies) {
-    std::vector<BlobOrigin> origins;
-    for (const OlderCopy& copy : copies) {
-      proto::ReadOlderCopyRequest request;
-      request.set_shard(copy.shard);
-      request.set_file_id(file_id);
-      do {
-        const auto page =
-            co_await rpc_.call(get_address(copy.server), kReadOlderCopyMethod, request, {.timeout = kReadTimeout});
-        if (!page) break;
-        for (const proto::Extent& extent : page->block().extents()) {
-          if (extent.has_blob()) origins.push_back({copy.server, copy.shard, extent.blob()});
-        }
-        request.set_begin(page->next_key());
-      } while (!request.begin().empty());
-    }
-    co_return origins;
+  // Appends the blobs that one replica references in the file's blocks, or else in its RetainedBlob rows.
+  Task<> add_origins(FileId file_id, ServerId server, ShardId shard, bool reads_retained_blobs,
+                     std::vector<BlobOrigin>& origins) {
+    proto::ReadOlderCopyRequest request;
+    request.set_shard(shard);
+    request.set_file_id(file_id);
+    request.set_reads_retained_blobs(reads_retained_blobs);
+    do {
+      const auto page =
+          co_await rpc_.call(get_address(server), kReadOlderCopyMethod, request, {.timeout = kReadTimeout});
+      if (!page) break;
+      for (const proto::Extent& extent : page->block().extents()) {
+        if (extent.has_blob()) origins.push_back({server, shard, extent.blob()});
+      }
+      for (const proto::RetainedBlob& row : page->retained_blobs()) {
+        origins.push_back({server, shard, row.blob()});
+        if (row.has_forward()) origins.push_back({std::nullopt, ShardId{row.forward().shard()}, row.forward().blob()});
+      }
+      request.set_begin(page->next_key());
+    } while (!request.begin().empty());
   }
 
-  Task<Status> import_content(const ClusterSnapshot& snapshot, const LostContent& content,
-                              std::vector<OlderCopy> copies, ReportedFiles& reported_files) {
+  Task<Status> import_content(const ClusterSnapshot& snapshot, const LostContent& content, const FileCopies& copies,
+                              ReportedFiles& reported_files) {
     const FileId file_id{content.front().file_id};
     const ShardId shard{content.front().shard};
-    std::erase_if(copies, [shard](const OlderCopy& copy) { return copy.shard == shard; });
-    const std::vector<BlobOrigin> origins = co_await list_origins(file_id, copies);
+    std::vector<BlobOrigin> origins;
+    for (const OlderCopy& copy : copies.inodes)
+      co_await add_origins(file_id, copy.server, copy.shard, /*reads_retained_blobs=*/false, origins);
+    for (const auto& [server, retaining_shard] : copies.retaining_replicas)
+      co_await add_origins(file_id, server, retaining_shard, /*reads_retained_blobs=*/true, origins);
     Status live_status;
     Status snapshot_status;
     for (const LostBlob& lost : content) {
-      const Status status = co_await import_blob(rpc_, snapshot, lost, origins);
-      if (!status) (lost.is_only_in_snapshots ? snapshot_status : live_status) = status;
+      const Status status = co_await import_blob(admin_, snapshot, lost, origins);
+      if (status) continue;
+      if (!lost.is_only_in_snapshots) live_status = status;
+      if (lost.is_only_in_snapshots || lost.may_be_in_snapshots) snapshot_status = status;
     }
     // Without its original, a precopied blob belongs to no file, or to one that is reported on its own shard.
     if (file_id == 0) co_return has_error(live_status, ErrorCode::kNotFound) ? Status() : live_status;
@@ -324,7 +356,7 @@ class FileImporter {
     const bool is_live = !live_status && LocatedView{shard, &view}.has_name();
     if (!is_live && snapshot_status) co_return Status{};
     reported_files.emplace(shard, file_id);
-    std::set<ReportedName> names;
+    std::set<ReportedName> names = is_live ? std::set<ReportedName>() : copies.saved_names;
     for (const proto::NameReference& name : view.copy().first_names()) names.insert({name.directory_id(), name.name()});
     const std::string cause = describe_error((is_live ? live_status : snapshot_status).error());
     co_return co_await report_missing_file(
@@ -347,9 +379,11 @@ class FileImporter {
     co_return path;
   }
 
-  Router& router_;
-  RpcEndpoint& rpc_;
+  AdminClient& admin_;
+  Router& router_ = admin_.get_router();
+  RpcEndpoint& rpc_ = admin_.get_rpc();
   const ClusterMapHandle map_ = router_.get_maps().get_map();
+  const bool is_restore_ = std::ranges::any_of(map_->shards(), &proto::ShardRecord::keeps_older_copies);
   std::map<uint64_t, SuspectFile>& suspects_;
   const std::function<void(const std::string&)>& report_line_;
   std::set<ServerId> absent_servers_;
@@ -361,8 +395,6 @@ class FileImporter {
 Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool accepts_missing_files,
                                   ReportedFiles& reported_files,
                                   const std::function<void(const std::string&)>& report_line) {
-  const bool is_restore =
-      std::ranges::any_of(admin.get_maps().get_map()->shards(), &proto::ShardRecord::keeps_older_copies);
   FileImporter importer(admin, report.suspects, report_line);
   std::map<std::pair<uint64_t, uint32_t>, LostContent> contents_by_file;
   for (LostBlob& lost : report.lost_blobs) contents_by_file[{lost.file_id, lost.shard}].push_back(std::move(lost));
@@ -375,7 +407,8 @@ Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool a
     HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await admin.collect_snapshot());
     HLFS_CO_TRY(co_await importer.import_contents(snapshot, batch, reported_files));
   }
-  if (!is_restore) co_return Status();
+  if (std::ranges::none_of(admin.get_maps().get_map()->shards(), &proto::ShardRecord::awaits_rebuild))
+    co_return Status();
   std::vector<FileId> file_ids;
   for (const auto& [file_id, suspect] : report.suspects) {
     if (!suspect.has_named_inode) file_ids.emplace_back(file_id);
@@ -384,6 +417,7 @@ Task<Status> import_missing_files(AdminClient& admin, FsckReport& report, bool a
     HLFS_CO_TRY(co_await importer.import_batch(
         std::span(file_ids).subspan(offset, std::min(kFilesPerBatch, file_ids.size() - offset))));
   }
+  if (!importer.is_restore()) co_return Status();
   const auto names = list_uncontested_names(report.suspects);
   for (size_t offset = 0; offset < names.size(); offset += kFilesPerBatch) {
     co_await importer.find_replaced_names(

@@ -17,7 +17,7 @@ using ReportedFiles = std::set<std::pair<uint32_t, uint64_t>>;
 // Imports each of `report.lost_blobs` from an equal blob. After a restore, it also finds the suspects that have a name
 // or a forward row but no inode, and imports each from the latest readable older copy, as a retained copy, which
 // plan_home() then restores. Calls `report_line` for each imported and each missing file, except `reported_files`. Sets
-// SuspectFile::replaced_names.
+// SuspectFile::replaced_names. After a recovery, it reports those suspects that have no retained copy either.
 //
 // After a restore, it fails with kNotFound if a file or its content remains missing, unless `accepts_missing_files`.
 // The caller must then keep that file's names, so that a repetition fails too.

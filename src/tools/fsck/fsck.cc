@@ -22,6 +22,7 @@ constexpr size_t kConcurrentShardCount = 32;
 constexpr int kBlobsPerRequest = 128;
 // The requests of all concurrent shards may share one disk, which then reads up to 512 MiB within one timeout.
 constexpr int kVerifiedBlobsPerRequest = 4;
+constexpr uint64_t kVerifiedBytesPerRequest = 16 << 20;
 const CallOptions kPinCallOptions{.timeout = 3s};
 const CallOptions kScanCallOptions{.timeout = 5min};
 const CallOptions kVerifyCallOptions{.timeout = 2h};  // One call reads all rows of a replica.
@@ -55,6 +56,7 @@ Shard make_shard(const proto::ClusterMap& map, const proto::ShardRecord& record)
 bool has_same_placement(const proto::ClusterMap& first, const proto::ClusterMap& second) {
   const auto serialize = [](const proto::ShardRecord& shard) { return shard.SerializeAsString(); };
   return first.tables_size() == second.tables_size() &&
+         first.snapshot_catalog().deletion_count() == second.snapshot_catalog().deletion_count() &&
          std::ranges::equal(first.shards(), second.shards(), {}, serialize, serialize);
 }
 
@@ -326,20 +328,42 @@ class ClusterCheck {
     co_return Status{};
   }
 
-  // Asks the leader, and then those replicas from which it fetches blobs.
+  // The older copies of a restore are discarded after the rebuild, so that is the last time to replace a damaged blob.
   Task<Status> find_lost_blobs(const Shard& shard, const proto::ScanRowsReply& page, fsck::ShardChecker& checker) {
+    const bool is_restore = map_.shards(static_cast<int>(shard.id)).keeps_older_copies();
+    const auto& selection = options_.blobs_to_verify;
+    proto::CheckBlobsRequest lookup;
+    proto::CheckBlobsRequest verification;
+    verification.set_verify_content(true);
+    uint64_t byte_count = 0;
+    for (const std::string& value : page.values()) {
+      const auto blob = decode_blob_row(value);
+      if (!blob) continue;
+      if (!is_restore || (selection && !selection->contains({shard.id, blob->id().term(), blob->id().sequence()}))) {
+        *lookup.add_blobs() = *blob;
+        continue;
+      }
+      *verification.add_blobs() = *blob;
+      byte_count += blob->size();
+      if (byte_count < kVerifiedBytesPerRequest && verification.blobs_size() < kBlobsPerRequest) continue;
+      HLFS_CO_TRY(co_await record_lost_blobs(shard, verification, checker));
+      verification.clear_blobs();
+      byte_count = 0;
+    }
+    HLFS_CO_TRY(co_await record_lost_blobs(shard, std::move(verification), checker));
+    co_return co_await record_lost_blobs(shard, std::move(lookup), checker);
+  }
+
+  // Asks the leader, and then those replicas from which it fetches blobs.
+  Task<Status> record_lost_blobs(const Shard& shard, proto::CheckBlobsRequest request, fsck::ShardChecker& checker) {
     std::vector<const Replica*> replicas{shard.leader};
     for (const Replica& replica : shard.replicas) {
       const bool is_member = has_voter(map_.shards(static_cast<int>(shard.id)), replica.server) ||
                              contains_id(shard.members, replica.server);
       if (replica.snapshot && is_member && &replica != shard.leader) replicas.push_back(&replica);
     }
-    proto::CheckBlobsRequest request;
     request.set_shard(shard.id);
     request.set_snapshot_index(shard.leader->snapshot->snapshot_index());
-    for (const std::string& value : page.values()) {
-      if (const auto blob = decode_blob_row(value)) *request.add_blobs() = *blob;
-    }
     for (size_t index = 0; index < replicas.size() && !request.blobs().empty(); ++index) {
       HLFS_CO_TRY_ASSIGN(const proto::CheckBlobsReply reply,
                          co_await rpc_.call(replicas[index]->address, kCheckBlobsMethod, request, kScanCallOptions));

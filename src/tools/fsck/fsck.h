@@ -3,7 +3,10 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
+#include <set>
 #include <string>
+#include <tuple>
 
 #include "common/result.h"
 #include "fsck/fsck_report.h"
@@ -26,6 +29,8 @@ struct FsckOptions {
   bool distrusts_repairs = false;
   // With finds_suspects: fills FsckReport::lost_blobs for the shards with ShardRecord.awaits_rebuild.
   bool finds_lost_blobs = false;
+  // After a restore, that search reads these blobs, or else all, and only looks up the others. By shard and id.
+  std::optional<std::set<std::tuple<uint32_t, uint64_t, uint64_t>>> blobs_to_verify;
   // For the rebuild after a restore: instead of failing, it removes the names of the files that no replica has, and
   // keeps the files with lost blobs.
   bool accepts_missing_files = false;

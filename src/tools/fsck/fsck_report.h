@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "proto/command.pb.h"
+#include "proto/snapshot.pb.h"
 
 namespace hlfs {
 
@@ -33,13 +34,16 @@ struct SuspectFile {
   bool distrusts_repair = false;  // See FsckOptions::distrusts_repairs.
 };
 
-// A referenced blob of which no member of its shard has a file.
+// A referenced blob of which no member of its shard has an intact file, or a retained one whose forward has no target.
 struct LostBlob {
   uint32_t shard = 0;
   proto::BlobReference blob;
   uint64_t file_id = 0;  // 0 for a precopied blob.
   bool is_only_in_snapshots = false;
-  std::optional<std::pair<uint32_t, proto::BlobReference>> original;  // Of a precopied blob, with its shard.
+  bool may_be_in_snapshots = false;  // Of a blob that a block row references.
+  // The original of a precopied blob, or the target of a forward, with its shard.
+  std::optional<std::pair<uint32_t, proto::BlobReference>> original;
+  std::optional<proto::RetainedBlob> forwarding_row;
 };
 
 struct FsckReport {
@@ -69,6 +73,8 @@ struct FsckReport {
   // By file id. Beyond kMaximumSuspectCount only directories are added, on which the names of the others depend.
   std::map<uint64_t, SuspectFile> suspects;
   std::vector<LostBlob> lost_blobs;  // See FsckOptions::finds_lost_blobs.
+  // By the name of a snapshot: the shards that have returned to a time before it.
+  std::map<std::string, std::set<uint32_t>> incomplete_snapshots;
 
   uint64_t get_pending_count() const;
   uint64_t get_violation_count() const;

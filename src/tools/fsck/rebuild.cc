@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fsck/facts.h"
 #include "fsck/file_import.h"
 #include "fsck/rebuild_plans.h"
 
@@ -129,6 +130,15 @@ class RebuildPass {
   Status skipped_status_;
 };
 
+// A shard that lacks a snapshot from before the backup has lost a log, which has needed consent already.
+void report_incomplete_snapshots(const FsckReport& report, const std::function<void(const std::string&)>& report_line) {
+  for (const auto& [name, shards] : report.incomplete_snapshots) {
+    report_line(
+        fmt::format("incomplete snapshot={}: shards {} continue from before it; copy what you need and delete it",
+                    fsck::quote_bytes(name), fmt::join(shards, ", ")));
+  }
+}
+
 }  // namespace
 
 Task<Result<uint64_t>> rebuild_derived_rows(AdminClient& admin, FsckOptions options,
@@ -142,6 +152,10 @@ Task<Result<uint64_t>> rebuild_derived_rows(AdminClient& admin, FsckOptions opti
     HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await admin.collect_snapshot());
     HLFS_CO_TRY_ASSIGN(FsckReport report,
                        co_await check_file_system(router.get_runtime(), admin.get_rpc(), *snapshot.map, options));
+    options.blobs_to_verify.emplace();
+    for (const LostBlob& lost : report.lost_blobs)
+      options.blobs_to_verify->emplace(lost.shard, lost.blob.id().term(), lost.blob.id().sequence());
+    if (scan_count == 0) report_incomplete_snapshots(report, report_change);
     HLFS_CO_TRY(co_await fsck::import_missing_files(admin, report, options.accepts_missing_files, reported_files,
                                                     report_change));
     RebuildPass pass(router, std::move(report.suspects), report_change);

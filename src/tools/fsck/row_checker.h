@@ -16,12 +16,16 @@ class RowChecker {
       : map_(map), options_(options), report_(report), file_facts_(options), blob_facts_(options) {}
 
   // The checkers of different shards may be used in any interleaving.
-  ShardChecker create_shard_checker(uint32_t shard) { return {shard, report_, file_facts_, blob_facts_}; }
+  ShardChecker create_shard_checker(uint32_t shard) {
+    return {shard, map_.snapshot_catalog(), report_, file_facts_, blob_facts_};
+  }
   // Runs the second pass, after every shard's checker has finished. Fails only if a sort does.
   Status finish(bool distrusts_repairs = false);
 
  private:
   Status check_blob_references();
+  // Takes a BlobSource::kForward fact, and the row of its target, which may be null.
+  void check_forward(std::string_view key, std::string_view value, const proto::RetainedBlob* target);
 
   const proto::ClusterMap& map_;
   SortOptions options_;

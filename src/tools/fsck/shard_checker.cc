@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "cluster_map/snapshot_queries.h"
 #include "layout/name_hash.h"
 
 namespace hlfs::fsck {
@@ -14,6 +15,11 @@ constexpr uint64_t kBlockSize = 4 << 20;
 
 std::string make_name_detail(std::string_view directory_id, std::string_view name, NameSource source) {
   return std::string(directory_id).append(name).append(encode_integer(static_cast<uint16_t>(source), 2));
+}
+
+std::string make_blob_fact_key(uint32_t shard, const proto::BlobId& id, BlobSource source, uint64_t file_id) {
+  return encode_integer(shard, 4) + encode_integer(id.term(), 8) + encode_integer(id.sequence(), 8) +
+         static_cast<char>(source) + encode_integer(file_id, 8);
 }
 
 bool has_content_for_length(const proto::Extent& extent) {
@@ -134,17 +140,37 @@ bool ShardChecker::add_saved_row(std::string_view key, std::string_view value) {
   const auto& layers = snapshot_layers_.layers();
   const auto layer = std::ranges::find(layers, decode_integer(key, 1, 8), &proto::SnapshotLayers::Layer::id);
   if (layer != layers.end() && layer->is_deleted()) ++report_.pending_counts["deleted_snapshot_row"];
-  return layer != layers.end();
+  if (layer == layers.end()) return false;
+  // A snapshot reads the block rows of a file that was deleted or has moved since, until they are erased.
+  const bool is_saved_inode = key.size() == 19 && key[9] == 'F' && key[18] == 'I' && !value.empty();
+  if (is_saved_inode && !are_snapshots_deleted(catalog_, 1, layer->id()))
+    mark_lost_blobs_in_snapshots(decode_integer(key, 10, 8));
+  return true;
+}
+
+void ShardChecker::mark_lost_blobs_in_snapshots(uint64_t file_id) {
+  for (auto [item, end] = lost_blob_indexes_.equal_range(file_id); item != end; ++item)
+    report_.lost_blobs[item->second].may_be_in_snapshots = true;
 }
 
 bool ShardChecker::add_retained_blob(std::string_view key, std::string_view value) {
   proto::RetainedBlob row;
   if (key.size() != 25 || !parse_message(value, row)) return false;
   counted_state_.set_retained_blob_count(counted_state_.retained_blob_count() + 1);
+  const uint64_t file_id = decode_integer(key, 1, 8);
+  const bool is_needed = !are_snapshots_deleted(catalog_, row.first_snapshot_id(), row.last_snapshot_id());
+  const std::string fact = encode_integer(shard_, 4).append(value);
+  blob_facts_.add_record(make_blob_fact_key(shard_, row.blob().id(), BlobSource::kRetainedRow, file_id), fact);
+  if (row.has_forward() && is_needed) {
+    const proto::BlobLocation& target = row.forward();
+    blob_facts_.add_record(make_blob_fact_key(target.shard(), target.blob().id(), BlobSource::kForward, file_id), fact);
+  }
+  if (row.is_live() && is_needed && lost_blob_ids_.contains({row.blob().id().term(), row.blob().id().sequence()}))
+    mark_lost_blobs_in_snapshots(file_id);
   if (row.is_live() || row.has_forward()) return true;
   counted_state_.set_retained_blob_bytes(counted_state_.retained_blob_bytes() + row.blob().size());
-  emit_blob_fact(row.blob(), BlobSource::kExtent, decode_integer(key, 1, 8));
-  if (LostBlob* lost = report_if_lost(row.blob(), decode_integer(key, 1, 8))) lost->is_only_in_snapshots = true;
+  emit_blob_fact(row.blob(), BlobSource::kExtent, file_id);
+  if (LostBlob* lost = is_needed ? report_if_lost(row.blob(), file_id) : nullptr) lost->is_only_in_snapshots = true;
   return true;
 }
 
@@ -305,9 +331,21 @@ bool ShardChecker::add_queue_item(std::string_view key) {
   return true;
 }
 
+void ShardChecker::check_snapshot_layers() {
+  if (snapshot_layers_.deletion_count() > catalog_.deletion_count()) return;  // The catalog is outdated.
+  for (const proto::SnapshotRecord& snapshot : catalog_.snapshots()) {
+    if (!snapshot.is_complete() || !includes_shard(snapshot, ShardId{shard_}) ||
+        std::ranges::count(snapshot_layers_.layers(), snapshot.id(), &proto::SnapshotLayers::Layer::id) > 0)
+      continue;
+    report_.add_violation("snapshot_without_layer", "shard={} snapshot={}", shard_, quote_bytes(snapshot.name()));
+    report_.incomplete_snapshots[snapshot.name()].insert(shard_);
+  }
+}
+
 void ShardChecker::finish() {
   finish_directory();
   finish_file();
+  check_snapshot_layers();
   const auto check_counter = [this](const char* name, int64_t (proto::ShardState::*get_value)() const) {
     const int64_t stored = (stored_state_.*get_value)();
     const int64_t counted = (counted_state_.*get_value)();
@@ -337,13 +375,12 @@ void ShardChecker::emit_fact(uint64_t file_id, FactKind kind, std::string_view d
 
 LostBlob* ShardChecker::report_if_lost(const proto::BlobReference& blob, uint64_t file_id) {
   if (!lost_blob_ids_.contains({blob.id().term(), blob.id().sequence()})) return nullptr;
+  lost_blob_indexes_.emplace(file_id, report_.lost_blobs.size());
   return &report_.lost_blobs.emplace_back(LostBlob{.shard = shard_, .blob = blob, .file_id = file_id});
 }
 
 void ShardChecker::emit_blob_fact(const proto::BlobReference& blob, BlobSource source, uint64_t file_id) {
-  blob_facts_.add_record(encode_integer(shard_, 4) + encode_integer(blob.id().term(), 8) +
-                             encode_integer(blob.id().sequence(), 8) + static_cast<char>(source) +
-                             encode_integer(file_id, 8),
+  blob_facts_.add_record(make_blob_fact_key(shard_, blob.id(), source, file_id),
                          encode_integer(blob.size(), 4) + encode_integer(blob.checksum(), 4));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string_view>
 
@@ -15,8 +16,9 @@ namespace hlfs::fsck {
 // The first pass: checks what the rows of one shard must satisfy by themselves, and emits facts for the second pass.
 class ShardChecker {
  public:
-  ShardChecker(uint32_t shard, FsckReport& report, ExternalSorter& file_facts, ExternalSorter& blob_facts)
-      : shard_(shard), report_(report), file_facts_(file_facts), blob_facts_(blob_facts) {}
+  ShardChecker(uint32_t shard, const proto::SnapshotCatalog& catalog, FsckReport& report, ExternalSorter& file_facts,
+               ExternalSorter& blob_facts)
+      : shard_(shard), catalog_(catalog), report_(report), file_facts_(file_facts), blob_facts_(blob_facts) {}
 
   // Rows must arrive in key order.
   void add_row(std::string_view key, std::string_view value);
@@ -59,13 +61,17 @@ class ShardChecker {
   bool add_keyed_row(FactKind kind, std::string_view key, std::string_view value);
   void finish_directory();
   void finish_file();
+  void check_snapshot_layers();
+  void mark_lost_blobs_in_snapshots(uint64_t file_id);
   void emit_fact(uint64_t file_id, FactKind kind, std::string_view detail, uint32_t shard, std::string_view value);
   void emit_blob_fact(const proto::BlobReference& blob, BlobSource source, uint64_t file_id);
   // Returns the new element of FsckReport::lost_blobs, or null if `blob` is not lost.
   LostBlob* report_if_lost(const proto::BlobReference& blob, uint64_t file_id);
 
   uint32_t shard_;
+  const proto::SnapshotCatalog& catalog_;
   std::set<std::pair<uint64_t, uint64_t>> lost_blob_ids_;
+  std::multimap<uint64_t, size_t> lost_blob_indexes_;  // Into FsckReport::lost_blobs, by file id.
   FsckReport& report_;
   ExternalSorter& file_facts_;
   ExternalSorter& blob_facts_;

@@ -418,9 +418,16 @@ class SnapshotAfterLossTest : public SnapshotTest, public testing::WithParamInte
     simulator_.run_for(simulator_.generate_duration(1s, 8s));
   }
   void repair_and_check_snapshots(AdminClient& admin) {
-    ASSERT_OK(
-        cluster_.run_task(rebuild_derived_rows(admin, {.accepts_missing_files = true}, [](const std::string&) {})));
-    ASSERT_OK(cluster_.check_convergence());
+    std::string output;
+    ASSERT_OK(cluster_.run_task(rebuild_derived_rows(admin, {.accepts_missing_files = true},
+                                                     [&output](const std::string& line) { output += line + "\n"; })));
+    ASSERT_OK(cluster_.run_task(admin.wait_for_rebalance(10min)));
+    simulator_.run_for(1min);
+    ASSERT_OK_AND_ASSIGN(FsckReport report, cluster_.run_fsck());
+    const size_t loss_kind_count = report.violation_counts.erase("snapshot_without_layer") +
+                                   report.violation_counts.erase("snapshot_forward_without_target");
+    ASSERT_TRUE(report.is_clean() && report.get_pending_count() + report.retained_count == 0)
+        << describe_report(report);
     // No forward to a lost blob may lead to a new one.
     PathClient live(cluster_.add_client().get_client());
     for (int index = 0; index < 50; ++index)
@@ -440,6 +447,10 @@ class SnapshotAfterLossTest : public SnapshotTest, public testing::WithParamInte
         } else {
           EXPECT_THAT(content.error().code, testing::AnyOf(ErrorCode::kCorruption, ErrorCode::kSnapshotDeleted))
               << describe_error(content.error());
+          EXPECT_GT(loss_kind_count, 0);
+          EXPECT_THAT(output, testing::HasSubstr(content.error().code == ErrorCode::kCorruption
+                                                     ? fmt::format("incomplete snapshot='{}'", record.name())
+                                                     : fmt::format("path='/{}'", index)));
         }
       }
     }
@@ -453,6 +464,7 @@ class SnapshotAfterLossTest : public SnapshotTest, public testing::WithParamInte
     for (const proto::SnapshotRecord& record : catalog.snapshots())
       ASSERT_OK(cluster_.run_task(delete_snapshot(admin, record.name())));
     EXPECT_OK(cluster_.wait_for_snapshot_cleanup());
+    EXPECT_OK(cluster_.check_convergence());
   }
 };
 

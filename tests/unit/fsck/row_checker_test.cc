@@ -185,6 +185,35 @@ TEST(RowCheckerTest, CountsConsistentRows) {
   EXPECT_EQ(report.get_pending_count(), 0);
 }
 
+TEST(RowCheckerTest, ForwardOfASnapshotNeedsATargetForThatSnapshot) {
+  TestRows rows;
+  const auto add_retained_row = [&rows](uint32_t shard, const proto::RetainedBlob& row) {
+    rows.shards[shard][make_key('Y', kFile) + encode_integer(0, 16)] = row.SerializeAsString();
+    rows.edit_row<proto::ShardState>(shard, "M", [](auto& state) { state.set_retained_blob_count(1); });
+  };
+  const auto count_violations = [&rows] {
+    return rows.check_rows().violation_counts["snapshot_forward_without_target"];
+  };
+  proto::SnapshotCatalog& catalog = *rows.map.mutable_snapshot_catalog();
+  catalog.set_last_id(2);
+  for (const uint64_t id : {1, 2}) catalog.add_snapshots()->set_id(id);
+  proto::RetainedBlob row;
+  row.set_first_snapshot_id(1);
+  row.set_last_snapshot_id(2);
+  proto::RetainedBlob target = row;
+  row.mutable_forward()->set_shard(1);
+  add_retained_row(0, row);
+  EXPECT_EQ(count_violations(), 1);
+  target.set_is_live(true);
+  add_retained_row(1, target);
+  EXPECT_EQ(count_violations(), 0);
+  target.set_last_snapshot_id(1);
+  add_retained_row(1, target);
+  EXPECT_EQ(count_violations(), 1);
+  catalog.mutable_snapshots()->RemoveLast();
+  EXPECT_EQ(count_violations(), 0);
+}
+
 TEST(RowCheckerTest, DeepDirectoriesAreReachableAndCyclesAreNot) {
   TestRows rows;
   rows.add_directory(100, kDirectory);
