@@ -31,4 +31,4 @@ Each move costs one more deferred log entry and one to three small requests, out
 - A rename that replaces a file of another shard can survive only on that file's home. The replaced file then stays deleted, as the client asked, and the
   replacing file is lost if its creation is.
 - Two lost disks still lose the files that moved to their shard over 10 minutes earlier, if its third member has been down since. They then had no other copy.
-  The same holds for a copy that was released early: for space, for a drain, or for a return of the file that the loss interrupts.
+  The same holds for a copy that was released early: for space, for a drain with five voters, or for a return of the file that the loss interrupts.

@@ -1,17 +1,15 @@
 # A recovery loses old files that a removal has moved beside a down member
 
-Status: open
+Status: fixed
 
-**Found by** a tester model.
+Found by a tester model. With three voters, one member of a shard was down, and `server remove` moved files there. The other two members then lost their disks. `cluster recover` lost 24 of 300 old files.
 
-**Effect.** With three voters, one member of a shard is down, and `server remove` moves files there. The other two members then lose their disks. `cluster recover` lost 24 of 300 old files.
+**Cause.** A shard that was being drained released its retained copies without waiting for a lagging member of their new home.
 
-**Cause.** A shard that is being drained [releases its retained copies](../retention-until-flush.md#limits) without waiting for a lagging member of their new home, as does a server that is short of space.
+**Fix.** With three voters it waits like any other shard, and still has the new home flush early. With five voters nothing changes: substitutes give the file three copies.
 
-**Partial fix.** The command [lists these files](recover-omits-lost-files.md).
+**Remainder.** The [other limits](../retention-until-flush.md#limits) stay: the wait ends after 10 minutes, or when the source is short of space. The command then [lists the files](recover-omits-lost-files.md).
 
-**Not built.** Waiting for that member would delay a removal by up to 10 minutes, or make the drained shard's replicas copy every retained blob. It would leave the same loss after those 10 minutes.
+**Test.** `LossyRecoveryTest.FilesThatARemovalHasMovedSurvive`.
 
-**Workaround.** Remove a server only while all others are up, or use five voters.
-
-**Test.** `test_restore_limits.py::test_recovery_keeps_old_files_that_a_removal_has_moved`, an expected failure.
+**Cost.** While a member lags, the drained shard asks for each retained copy five times a second, and the move of its replicas copies the retained blobs. Not measured.

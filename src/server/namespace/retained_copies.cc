@@ -14,6 +14,9 @@ void erase_retention(Batch& rows, FileId file_id, const proto::Residue& residue)
   rows.dequeue(Queue::kRetained, {residue.retention_index(), file_id});
 }
 
+// The replicas of such a shard move next, and would copy the retained blobs.
+bool is_being_drained(const Shard& shard) { return shard.get_record().table_weight() == 0; }
+
 }  // namespace
 
 void retain_copy(NamespaceShard& shard, Batch& rows, Inode& inode) {
@@ -81,12 +84,16 @@ Task<Status> handle_query_arrival(Shard& shard, Request& request) {
 
 RetentionWorker::RetentionWorker(Shard& shard)
     : shard_(shard),
-      regular_releases_(shard,
-                        {.queue = Queue::kRetained,
-                         .concurrency = concurrency_,
-                         .process = [this](QueueItem item) { return release_retained_copy(shard_, item.file_id, {}); },
-                         .item_delay = shard.options.retention_interval / 2,
-                         .pass_interval = shard.options.retention_interval}),
+      regular_releases_(shard, {.queue = Queue::kRetained,
+                                .concurrency = concurrency_,
+                                .process =
+                                    [this](QueueItem item) {
+                                      return release_retained_copy(shard_, item.file_id,
+                                                                   {.is_urgent = is_being_drained(shard_)});
+                                    },
+                                .item_delay = shard.options.retention_interval / 2,
+                                .pass_interval = shard.options.retention_interval,
+                                .is_urgent = [this] { return is_being_drained(shard_) && !is_urgent(); }}),
       overdue_releases_(shard, {.queue = Queue::kRetained,
                                 .concurrency = concurrency_,
                                 .process =
@@ -98,9 +105,10 @@ RetentionWorker::RetentionWorker(Shard& shard)
                                 .item_delay = kOverdueFactor * shard.options.retention_interval,
                                 .is_urgent = [this] { return is_urgent(); }}) {}
 
-// The replicas of a shard that is being drained move next, and would copy the retained blobs.
+// A drain waits for a lagging member only with three voters: without substitutes, the file then has two copies.
 bool RetentionWorker::is_urgent() const {
-  return shard_.leadership.is_short_of_space() || shard_.get_record().table_weight() == 0;
+  return shard_.leadership.is_short_of_space() ||
+         (is_being_drained(shard_) && !shard_.get_record().metadata_members().empty());
 }
 
 }  // namespace hlfs

@@ -1,6 +1,5 @@
-"""Open bugs of restores, recoveries and replaced data disks."""
+"""Open bugs of restores and replaced data disks."""
 import errno
-import json
 import shutil
 import subprocess
 
@@ -40,30 +39,6 @@ def test_restore_on_new_machines_abandons_the_history_of_an_earlier_restore(mach
     assert error_number is not None and machines.run("ls", "/").stdout == ""
     with expect_failure("restore-without-witnesses-misses-history"):
         assert error_number == errno.EIO
-
-
-def test_recovery_keeps_old_files_that_a_removal_has_moved(machines):
-    machines.create_cluster(*range(7), options=("--voters", 3))
-    contents = machines.write_files("/data", 300)
-    machines.wait_for_rebalance()
-    machines.kill_machines(2)
-    machines.run("server", "remove", 6)
-
-    def is_drained():
-        result = machines.run("fsck", "--json", check=False)
-        return result.returncode == 0 and json.loads(result.stdout)["retained_count"] == 0
-
-    wait_until(is_drained, 120)
-    machines.kill_machines(0, 1)
-    machines.reinstall_machines(0, 1)
-    machines.start_machines(0, 1, 2)
-    output = machines.run("cluster", "recover", 0, 1, "--accept-data-loss").stdout
-    machines.wait_until_healthy()
-    with hlfs.Client(machines.write_config(0, 1, 2)) as client:
-        lost_count = len(contents) - len(client.listdir("/data"))
-    assert output.count("missing file=") >= lost_count
-    with expect_failure("drain-releases-retained-copies-early", is_intermittent=True):
-        assert lost_count == 0
 
 
 def test_server_with_a_new_data_disk_leaves_an_unmounted_blob_directory_unused(machines, tmp_path):

@@ -90,5 +90,36 @@ TEST(LossyRecoveryTest, MovedFileWithoutARetainedCopyIsListed) {
   EXPECT_GT(lost_count, 0);
 }
 
+TEST(LossyRecoveryTest, FilesThatARemovalHasMovedSurvive) {
+  constexpr int kFileCount = 300;
+  SimulatedCluster cluster({.server_count = 7});
+  use_three_voters(cluster);
+  AdminClient& admin = cluster.get_admin();
+  PathClient writer(cluster.add_client().get_client());
+  for (int index = 0; index < kFileCount; ++index)
+    ASSERT_OK(cluster.run_task(writer.write_file(fmt::format("/{}", index), Buffer("x"))));
+  for (SimulatedClient& client : cluster.get_clients()) client.crash();
+  cluster.get_simulator().run_for(10s);
+  cluster.get_server(2).crash();
+  proto::ChangeClusterRequest change;
+  change.add_removed_servers(6);
+  ASSERT_OK(cluster.run_task(admin.change_cluster(change)));
+  cluster.get_simulator().run_for(8s);
+  ASSERT_GT(cluster.run_fsck(/*verify_content=*/false).value().retained_count, 0);
+  const std::vector lost_ids{ServerId{0}, ServerId{1}};
+  for (const ServerId id : lost_ids) {
+    cluster.get_server(id).crash();
+    cluster.get_server(id).get_drive().wipe();
+  }
+  cluster.heal_faults();
+  cluster.get_simulator().run_for(5s);
+  ASSERT_OK(cluster.run_task(admin.recover_without(lost_ids)));
+  ASSERT_OK(cluster.run_task(cluster.rebuild_rows()));
+  ASSERT_OK(cluster.check_convergence());
+  PathClient reader(cluster.add_client().get_client());
+  for (int index = 0; index < kFileCount; ++index)
+    EXPECT_OK(cluster.run_task(reader.read_file(fmt::format("/{}", index))));
+}
+
 }  // namespace
 }  // namespace hlfs
