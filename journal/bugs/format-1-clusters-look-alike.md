@@ -21,6 +21,10 @@ would need it. A comparison of all rows at one position would reveal b1, and `hl
 of the first start was not built. Neither was a refusal of a stored map that is newer than the logs of a majority of the map group: it would cover the higher
 version, but not an equal or lower one.
 
+**Check of the proof.** A second model found it incomplete: it holds only for a foreign disk whose map is not newer. A stored map is committed, so a majority of the map group has it in its logs.
+A member could wait for that evidence before it starts its replica or passes its map on, which would stop the case that deletes replicas. The peers' stored maps do not suffice, because
+after a crash only the leader may have applied the last version. So it needs a request that reports the newest logged map before any election, and that is still not built.
+
 **Workaround.** Upgrade only a cluster whose status is healthy under release 0.1.0, and change no disk before the first start.
 
 **Test.** `test_cluster_identity.py::test_upgrade_ignores_the_map_of_another_format_1_cluster`, an expected failure for `in_map_group`. It raises the version of one

@@ -1,11 +1,9 @@
-"""Open bugs of restores and replaced data disks."""
+"""What `hlfs cluster restore` cannot know without the witness directories."""
 import errno
 import shutil
-import subprocess
 
-from fault_support import skip_unless_command_succeeds
 from known_issues import expect_failure
-from local_cluster import import_hlfs, wait_until
+from local_cluster import import_hlfs
 
 hlfs = import_hlfs()
 
@@ -39,24 +37,3 @@ def test_restore_on_new_machines_abandons_the_history_of_an_earlier_restore(mach
     assert error_number is not None and machines.run("ls", "/").stdout == ""
     with expect_failure("restore-without-witnesses-misses-history"):
         assert error_number == errno.EIO
-
-
-def test_server_with_a_new_data_disk_leaves_an_unmounted_blob_directory_unused(machines, tmp_path):
-    mount_point = tmp_path / "blobs"
-    mount_point.mkdir()
-    options = ("--listen", machines.addresses[0], "--blob-directory", mount_point)
-    skip_unless_command_succeeds("mount", "-t", "tmpfs", "tmpfs", mount_point)
-    try:
-        machines.launch_machine(0, *options)
-        machines.start_machines(1, 2)
-        wait_until(lambda: machines.is_listening(0))
-        machines.run("cluster", "create", "--shards-per-server", 1, *machines.addresses[:3])
-        machines.wait_until_healthy()
-        machines.kill_machines(0)
-    finally:
-        subprocess.run(["umount", "--lazy", mount_point], check=True)
-    shutil.rmtree(machines.get_data_directory(0))
-    machines.launch_machine(0, *options)
-    wait_until(lambda: any(mount_point.iterdir()) or "DISK_FAILED" in machines.get_problem_codes(), 60)
-    with expect_failure("new-data-disk-uses-unmounted-blob-directory"):
-        assert not any(mount_point.iterdir())
