@@ -119,6 +119,7 @@ Task<Result<Attributes>> NameResolver::query_home(FileId file_id, const EntryNam
   // A shard that gets its grant after that reply has only changes that are concurrent with this call.
   if (!holders.empty()) {
     HLFS_CO_TRY(co_await add_entry_changes(request, std::move(holders)));
+    request.mutable_options()->clear_requests_holders();  // The home then merges whatever it gets.
     HLFS_CO_TRY_ASSIGN(reply, co_await session_.get_router().call_home(file_id, call));
   }
   co_return accept_attributes(name, reply, std::move(call.reply_payload), request_time);

@@ -37,6 +37,19 @@ void reply_with_holders(const Shard& shard, Request& request, FileId directory_i
   });
 }
 
+// Whether the client will repeat its request with the changes of further holders.
+bool lacks_entry_changes(Batch& rows, const proto::GetAttributes& message) {
+  bool is_lacking = false;
+  if (!message.options().requests_holders()) return false;
+  rows.scan_prefix(make_file_key(FileId{message.file_id()}, FileRow::kGrant), [&](std::string_view key,
+                                                                                  std::string_view) {
+    const auto& changes = message.entry_changes();
+    is_lacking = std::ranges::find(changes, parse_grant_key(key).value, &proto::EntryChange::shard) == changes.end();
+    return !is_lacking;
+  });
+  return is_lacking;
+}
+
 void reply_with_inode(NamespaceShard& shard, Request& request, Inode& inode, const proto::ReadOptions& options) {
   if (inode.is_directory()) {
     shard.accesses.record_access(make_subject(SubjectKind::kLease, inode.get_id()), request.message);
@@ -127,13 +140,15 @@ Task<Status> handle_get_attributes(NamespaceShard& shard, Request& request) {
     HLFS_CO_TRY(co_await wait_for_provisional_changes(shard, request));
   HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
   std::optional<Inode> inode = Inode::find(request.rows, file_id);
-  if (inode && inode->is_directory() && message.options().requests_holders()) {
+  if (inode && inode->is_directory() && (message.options().requests_holders() || !message.entry_changes().empty())) {
     HLFS_CO_TRY(co_await add_own_entry_change(shard, request));
     HLFS_CO_TRY(co_await shard.locks.wait_until_readable(make_inode_lock(file_id)));
     inode = Inode::find(request.rows, file_id);
   }
   if (!inode) co_return make_missing_inode_error(shard, request.rows, file_id);
-  if (inode->is_directory() && merge_entry_changes(*inode, message.entry_changes())) {
+  // Each merge advances the time, so two partial ones would give a time that no change and no snapshot has.
+  if (inode->is_directory() && !lacks_entry_changes(request.rows, message) &&
+      merge_entry_changes(*inode, message.entry_changes())) {
     HLFS_CO_TRY_ASSIGN(inode, co_await wait_for_writable_inode(shard, request.rows, file_id));
     count_event<"inode.entry_changes_merged">();
     merge_entry_changes(*inode, message.entry_changes());

@@ -39,6 +39,13 @@ TEST_P(DirectoryTimesScenario, TimeIsThatOfTheChangeAndNotThatOfTheStat) {
   EXPECT_EQ(read_modify_time(), file.file().modify_time());
 }
 
+TEST_P(DirectoryTimesScenario, FirstStatOfAClientHasTheTimeOfTheLatestChange) {
+  create_file(find_name_on(get_other_shard(1), "earlier"));
+  const Outcome file = expect_success(make_create(find_name_on(get_other_shard(0), "later")));
+  const Outcome directory = cluster_.execute(cluster_.add_client(), make_get_attributes(directory_id_)).value();
+  EXPECT_EQ(directory.file().modify_time(), file.file().modify_time());
+}
+
 TEST_P(DirectoryTimesScenario, ExplicitTimeReplacesOnlyEarlierChanges) {
   get_process(get_other_shard(1)).step_wall_clock(24h);
   create_file(find_name_on(get_other_shard(1), "earlier"));

@@ -1,0 +1,10 @@
+# A directory's time was 1 ns later than in the snapshot of the same state
+
+Status: fixed
+
+- **Found by** a run of `test_export_of_a_later_snapshot_notices_exchanged_directories`.
+- **Symptom.** The export of a snapshot had an `mtime` 1 ns below that of the unchanged live directory.
+- **Cause,** from the code. A client that does not know all holders sends two requests for a `stat`. The home merged the changes of each, and every merge advances the time. A snapshot merges all at once.
+- **Fix.** The home merges nothing for a request that lacks a holder, because its repetition follows.
+- **Limit.** A handoff or widening still merges the changes of only some holders.
+- **Test.** `DirectoryTimesScenario.FirstStatOfAClientHasTheTimeOfTheLatestChange`.
