@@ -1,5 +1,5 @@
 # A file that was open during a step of the clocks back lost its fence
-Status: fixed, apart from a step that nearly equals the pause
+Status: fixed, apart from one case without a reproduction
 
 - **Found by** a tester model.
 - **Symptom.** The servers' clocks step back by 2 h while a job has a file open. The job is later paused, and then overwrites its retry's synced output without an error.
@@ -8,6 +8,7 @@ Status: fixed, apart from a step that nearly equals the pause
   and a write from before a step is late. The home drops no bytes of a write whose time is that far from its own, but refuses it. A client repeats no refused write whose time is in the future.
 - **Wrong guess.** The first version made each write late until the file's next renewal. A second tester model then lost 1 to 3 of 40 synced writes without any pause: another mount's earlier change had a time from before the step.
 - **Smaller steps** need a restart of all servers. An unknown change whose time precedes the writer's last contact by over 10 s must have followed one, and now fences a write that it may have overtaken.
-- **Remains.** Such a step can give the retry's change a time in the 12 s before the write. Counting every unknown change as later would cover that, but would fail the overlapping writers of a file after each outage of 10 s.
+  That rule alone failed on real processes: the home's clock jumps to the file's change time, and the retry's change then seems recent. So every unknown change counts while that clock leads the wall time by over 5 s.
+- **Remains.** A job that resumes after that lead has ended can still overwrite a change whose time is in the 12 s before its write. Counting every unknown change as later would cover that, but would fail the overlapping writers of a file after each outage of 10 s.
 - **Cost.** For about 2 s after a step of an hour or more, a write can get `EIO` if another client has just written the same bytes.
-- **Tests.** `WriteFenceTest.RetryKeepsItsOutputInAFileThatWasOpenDuringAStepBack`, `WriteDuringAStepBackReplacesAnEarlierChangeOrFails` and `RetryKeepsItsOutputAfterARestartWithEarlierClocks`.
+- **Tests.** `WriteFenceTest.RetryKeepsItsOutputInAFileThatWasOpenDuringAStepBack`, `WriteDuringAStepBackReplacesAnEarlierChangeOrFails` and `EarlierRestartFenceTest`.

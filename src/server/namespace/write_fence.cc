@@ -5,7 +5,6 @@
 #include "common/event_counter.h"
 #include "namespace/change_history.h"
 #include "namespace/extents.h"
-#include "routing/hybrid_clock.h"
 
 namespace hlfs {
 namespace {
@@ -14,6 +13,9 @@ namespace {
 constexpr Duration kMaximumComparableDistance = HybridClock::kMaximumLead / 2;
 // A client has heard of the changes that precede the lapse_time of its write by more.
 constexpr Duration kMaximumUnknownChangeAge = 20s;
+
+// The cluster's time leads the wall clocks by more only after they have stepped back.
+constexpr Duration kMaximumOrderedLead = 5s;
 
 bool precedes_step_back(Timestamp time, Timestamp now) { return Duration(time - now) > kMaximumComparableDistance; }
 
@@ -40,18 +42,21 @@ bool has_allocated_byte(Batch& rows, FileId file_id, uint64_t begin, uint64_t en
 }  // namespace
 
 Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const proto::ShardRequest& request,
-                                      uint64_t offset, size_t length, Timestamp now) {
+                                      uint64_t offset, size_t length, HybridClock& clock) {
+  const Timestamp now = clock.generate_timestamp();
   const proto::Write& write = request.write();
   const Timestamp buffer_time = write.fence().buffer_time();
   // This clock has observed the sender's, so only a step back puts a write into the future.
   const bool precedes_step = Duration(buffer_time - now) > 1s;
-  const bool follows_expiry = has_expired_since(inode.row, request.client_id(), precedes_step ? 0 : buffer_time);
+  // A change that follows the write may then have got its time before the home had seen the earlier times.
+  const bool is_leading = Duration(now - clock.get_wall_time()) > kMaximumOrderedLead;
+  const bool follows_expiry = has_expired_since(inode.row, request.client_id(), buffer_time);
   std::string mask;
   // The expiry of another holder says nothing about a sender without a delegation.
   const bool is_late =
       precedes_step || now >= write.fence().lapse_time() || (follows_expiry && !write.fence().lacks_delegation());
   if (!write.has_fence() || !is_late) return mask;
-  const bool may_be_overtaken = follows_expiry || write.fence().lacks_delegation();
+  const bool may_be_overtaken = follows_expiry || write.fence().lacks_delegation() || precedes_step || is_leading;
   boost::dynamic_bitset<uint8_t> selected = decode_mask(write.byte_mask(), length);
   bool has_superseded_bytes = false;
   for (const proto::ChangedRange& range :
@@ -61,11 +66,9 @@ Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const pro
     if (range.client_id() == request.client_id()) continue;
     if (!precedes_step && precedes_step_back(range.first_time(), now)) continue;
     // The time has stepped back between the write and this change, so it does not show their order.
-    const bool follows_step =
-        precedes_step ? !precedes_step_back(range.first_time(), now)
-                      : may_be_overtaken &&
-                            Duration(write.fence().lapse_time() - range.first_time()) > kMaximumUnknownChangeAge &&
-                            !range.is_approximate();
+    const bool is_too_old = Duration(write.fence().lapse_time() - range.first_time()) > kMaximumUnknownChangeAge;
+    const bool follows_step = precedes_step ? !precedes_step_back(range.first_time(), now)
+                                            : may_be_overtaken && (is_leading || is_too_old) && !range.is_approximate();
     if (!follows_step && get_change_time(range) < buffer_time) continue;
     // find_next() would scan beyond `end`, for each of the ranges that an earlier call has removed from the mask.
     const auto is_selected = [&](size_t index) { return selected.test(index); };

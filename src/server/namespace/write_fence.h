@@ -5,14 +5,15 @@
 #include <string>
 
 #include "namespace/inode.h"
+#include "routing/hybrid_clock.h"
 
 namespace hlfs {
 
-// Fails with kWriteFenced if the Write of `request` is late at `now`, and one of the bytes that it would store in
+// Fails with kWriteFenced if the Write of `request` is late, and one of the bytes that it would store in
 // [offset, offset + length) has a later change of another client. While the sender's delegation has not expired, a
 // change that certainly follows the write only supersedes its bytes. The result is then the mask of the other bytes,
 // and otherwise empty.
 Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const proto::ShardRequest& request,
-                                      uint64_t offset, size_t length, Timestamp now);
+                                      uint64_t offset, size_t length, HybridClock& clock);
 
 }  // namespace hlfs

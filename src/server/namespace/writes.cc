@@ -246,9 +246,8 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
       co_return make_error(ErrorCode::kPastEndOfFile);
     }
     restart_expired_delegation(shard, request.message.client_id(), inode);
-    HLFS_CO_TRY_ASSIGN(std::string remaining_mask,
-                       apply_write_fence(request.rows, inode, request.message, offset, data.size(),
-                                         shard.router.get_clock().generate_timestamp()));
+    HLFS_CO_TRY_ASSIGN(std::string remaining_mask, apply_write_fence(request.rows, inode, request.message, offset,
+                                                                     data.size(), shard.router.get_clock()));
     if (!remaining_mask.empty()) {
       data = request.call.get_payload();
       remaining_mask.resize(get_mask_size(data.size()));

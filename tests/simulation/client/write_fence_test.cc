@@ -472,23 +472,30 @@ TEST_F(WriteFenceTest, WriteDuringAStepBackReplacesAnEarlierChangeOrFails) {
   }
 }
 
-TEST_F(WriteFenceTest, RetryKeepsItsOutputAfterARestartWithEarlierClocks) {
+class EarlierRestartFenceTest : public WriteFenceTest,
+                                public testing::WithParamInterface<std::pair<Duration, Duration>> {};
+
+TEST_P(EarlierRestartFenceTest, RetryKeepsItsOutput) {
+  const auto [idle_duration, outage_duration] = GetParam();
   ASSERT_OK(run_task(first_.write_file("/file", Buffer("....."))));
   ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
-  simulator_.run_for(10min);
+  simulator_.run_for(idle_duration);
   buffer_write(0, "first");
   first_machine_.get_process().pause();
   for (size_t index = 0; index < cluster_.get_server_count(); ++index)
     cluster_.get_server(index).crash(CrashMode::kPowerLoss);
-  step_server_clocks(-5min, 20s);
-  second_machine_.get_process().step_wall_clock(-5min);
+  step_server_clocks(-5min, outage_duration);
+  SimulatedClient& retry_machine = cluster_.add_client();
   for (size_t index = 0; index < cluster_.get_server_count(); ++index) cluster_.get_server(index).start();
-  simulator_.run_for(2min);
-  ASSERT_OK(run_task(second_.write_file("/file", Buffer("retry"))));
+  simulator_.run_for(10s);
+  PathClient retry(retry_machine.get_client());
+  ASSERT_OK(run_task(retry.write_file("/file", Buffer("retry"))));
   first_machine_.get_process().resume();
   EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
   EXPECT_EQ(read_file(), "retry");
 }
+
+INSTANTIATE_TEST_SUITE_P(, EarlierRestartFenceTest, testing::Values(std::pair(10min, 2min), std::pair(8s, 15s)));
 
 TEST_F(WriteFenceTest, LibraryWriteFollowsAConcurrentChangeOnlyAfterTheEndOfAnOutage) {
   for (const bool has_reply : {false, true}) {
