@@ -485,10 +485,9 @@ TEST_P(EarlierRestartFenceTest, RetryKeepsItsOutput) {
   for (size_t index = 0; index < cluster_.get_server_count(); ++index)
     cluster_.get_server(index).crash(CrashMode::kPowerLoss);
   step_server_clocks(-5min, outage_duration);
-  SimulatedClient& retry_machine = cluster_.add_client();
   for (size_t index = 0; index < cluster_.get_server_count(); ++index) cluster_.get_server(index).start();
   simulator_.run_for(10s);
-  PathClient retry(retry_machine.get_client());
+  PathClient retry(cluster_.add_client().get_client());
   ASSERT_OK(run_task(retry.write_file("/file", Buffer("retry"))));
   first_machine_.get_process().resume();
   EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
