@@ -4,6 +4,8 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/locale/encoding_utf.hpp>
+#include <clocale>
+#include <cwctype>
 #include <unordered_map>
 
 #include "library/temporary_path.h"
@@ -27,9 +29,12 @@ Result<bool> ignores_case(FileTree& target, const TreeDirectory& directory) {
 }  // namespace
 
 std::wstring fold_case(std::string_view name) {
-  static const std::locale kUnicodeLocale("C.UTF-8");
-  return boost::to_upper_copy(boost::locale::conv::utf_to_utf<wchar_t>(name.data(), name.data() + name.size()),
-                              kUnicodeLocale);
+  static const locale_t kUnicodeLocale = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  std::wstring folded = boost::locale::conv::utf_to_utf<wchar_t>(name.data(), name.data() + name.size());
+  for (wchar_t& character : folded)
+    character =
+        static_cast<wchar_t>(kUnicodeLocale != nullptr ? towupper_l(character, kUnicodeLocale) : towupper(character));
+  return folded;
 }
 
 Result<std::set<std::string>> find_case_collisions(FileTree& target, const TreeDirectory& directory,

@@ -7,7 +7,7 @@
 
 namespace hlfs {
 
-// The result omits the bytes that are not UTF-8.
+// The result omits the bytes that are not UTF-8. Without the locale C.UTF-8, only ASCII letters change.
 std::wstring fold_case(std::string_view name);
 
 // Returns the `entries` whose names equal a lesser one in the target's `directory`. Accesses that only if two names

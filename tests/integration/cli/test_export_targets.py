@@ -275,3 +275,10 @@ def test_repeated_sync_follows_a_change_of_case(mounted_cluster, directories, ex
     wait_until(lambda: not (target / "sample").exists())  # The kernel caches each spelling for a second.
     subprocess.run(command, check=True)
     assert read_files(target) == read_files(source)
+
+
+def test_get_needs_no_locale(mounted_cluster, directories, tmp_path):
+    (directories[0] / "file").write_text("content")
+    subprocess.run(["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /usr/lib/locale && exec "$@"', "sh",
+                    *get_export_command(mounted_cluster, "get", directories[0], tmp_path)], check=True)
+    assert (tmp_path / "file").read_text() == "content"
