@@ -28,15 +28,6 @@ Dropping them [left zeros in the file](dropped-part-advances-position.md), so on
 **Proof for a killed call** (Linux 6.1 and 6.12). `fuse_perform_write` adds each acknowledged part to the position, and stops at the first error without another request. The mount must answer
 the first part before the signal exists. It could copy the remaining bytes from the caller's memory, but the shared position would still end after the prefix, and the next write would replace them.
 
-**Fix for an unreadable call that extends the file.** A part that the kernel may have cut is held until a last part arrives, the block ends or the inode's lock is free, as for
-[an append](unreadable-append.md). Outside the mount's PID namespace, another mount saw sizes of 1 and 2 MiB before, and none after
-(`test_mount_container_writes.py::test_write_of_one_block_has_no_intermediate_size`). 100 MiB took 0.50 to 0.81 s instead of 0.52 to 0.70 (six runs each, at a load average of 130).
-
-**Unreadable calls that remain divided, without a proof.** A held write may have returned, so everything that can observe it must wait for it.
-
-| Case | Obstacle |
-|---|---|
-| An overwrite | `stat` and `open` wait only for a changed size, so they would miss its `mtime` |
-| The file is open with `O_RDWR` on that mount | The writeback of a later store through a mapping would overtake it, and be overwritten |
-| Linux 7.3 cuts a request at an absent source page | Such a part has any length. Each small write would have to be held, with a reservation of 4 MiB |
-| A synchronous write | The reply must follow the commit of a part that may be the last |
+**No proof for an unreadable call.** Its parts could be held until the inode's lock is free, as [those of an append](unreadable-append.md) are. That was built for calls that extend the file, and undone:
+a held write has returned before it gets its time, and a tester model found its `mtime` after another mount's later write in 39 of 40 rounds. It would have to keep the time of its last part.
+An overwrite has a further obstacle, because `stat` and `open` wait only for a changed size, and so has `O_RDWR`, because a later mapped store could overtake the held write.

@@ -31,13 +31,6 @@ bool may_precede_another_part(uint64_t offset, size_t length, TransferMode mode)
          (mode == TransferMode::kPageCache && length < get_page_size() && (offset + length) % get_page_size() == 0);
 }
 
-// Whether a write that may have returned can be held. Only a changed size makes stat and open wait for it, and nothing
-// would keep the writeback of a mapping from overtaking it.
-bool may_hold_write(const OpenNode& open_node, uint64_t offset, const Buffer& data) {
-  return offset + data.size() > open_node.node.content.size_bounds.get_possible_range().maximum &&
-         !open_node.page_cache->has_read_write_handle();
-}
-
 // Every user can read the name of a thread. With O_NONBLOCK, io_uring writes on the thread that submits.
 bool may_use_io_uring(uint32_t thread_id, const SystemCall& call, int flags) {
   if (!call.is_unreadable()) return call.is_unknown();
@@ -61,7 +54,6 @@ Status check_position(FileHandle& handle, uint32_t thread_id, const SystemCall& 
 // that other processes can share, or a reader may have seen them.
 bool may_discard_parts(const OpenNode& open_node) {
   const DividedAppend& append = *open_node.divided_append;
-  if (append.has_unknown_length) return false;  // The call may have returned.
   if (append.data.size() >= append.length || !append.call.has_explicit_offset() || append.was_read) return false;
   // The kernel has raised its size, so another handle can read the parts from a cached page.
   if (append.is_append) return open_node.node.content.handle_count == 1;
@@ -107,19 +99,16 @@ Task<Status> OpenFileTable::accept_write(Caller caller, FileHandle& handle, uint
   }
   const UnfinishedWrite remainder{caller.thread_id, call, offset + data.size()};
   std::shared_ptr<DividedAppend> append = open_node.divided_append;
-  const bool is_append = (flags & O_APPEND) != 0;
-  const bool is_buffered = !handle.needs_commit(flags);
+  const bool is_buffered_append = (flags & O_APPEND) != 0 && !handle.needs_commit(flags);
   const bool may_continue = may_precede_another_part(offset, data.size(), mode);
   if (!append || !append->is_continued_by(caller.thread_id, call, offset) ||
-      (append->has_unknown_length && (starts_call || !is_buffered || is_append != append->is_append ||
-                                      append->data.size() + data.size() > append->length))) {
+      (append->has_unknown_length &&
+       (starts_call || !is_buffered_append || append->data.size() + data.size() > append->length))) {
     co_await open_node.finish_divided_append();
     HLFS_CO_TRY(std::exchange(handle.next_write_status, {}));
     uint64_t length = co_await page_context_.processes.read_write_length(caller.thread_id, call, offset);
     const bool has_unknown_length = length == 0;
-    // Consecutive calls may be stored together, so a write is cut only where it need not be atomic.
-    if (has_unknown_length && is_buffered && may_continue && (is_append || may_hold_write(open_node, offset, data)))
-      length = kTransferBlockBytes - (is_append ? 0 : offset % kTransferBlockBytes);
+    if (has_unknown_length && is_buffered_append && may_continue) length = kTransferBlockBytes;
     if (length <= data.size() || length > kTransferBlockBytes) {
       HLFS_CO_TRY(co_await write(caller, handle, offset, std::move(data), flags, mode));
       if (length == 0) handle.unfinished_write = remainder;
@@ -138,6 +127,7 @@ Task<Status> OpenFileTable::accept_write(Caller caller, FileHandle& handle, uint
     }
     if (is_stopping_) co_return make_error(ErrorCode::kIoError, "the mount is stopping");
     HLFS_CO_TRY(handle.file->check_writable());
+    const bool is_append = (flags & O_APPEND) != 0;
     const bool is_overwrite =
         !is_append && offset + length <= open_node.node.content.size_bounds.get_possible_range().minimum;
     append = open_node.divided_append = std::make_shared<DividedAppend>(caller.thread_id, call, offset, length,

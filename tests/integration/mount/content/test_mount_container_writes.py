@@ -8,7 +8,6 @@ import pytest
 from known_issues import expect_failure
 from mount_support import MIB, requires_fuse
 from test_mount_isolation import mount_in_pid_namespace
-from test_mount_large_writes import BLOCK_BYTES, observe_sizes
 
 pytestmark = requires_fuse
 
@@ -60,9 +59,18 @@ def test_rwf_append_keeps_the_append_of_another_mount(paths):
         assert paths[1].read_bytes() == b"firstsecond"
 
 
-def test_write_of_one_block_has_no_intermediate_size(paths, directories):
-    """The source has no absent page, at which the kernel would end a request that looks like a whole call."""
-    assert observe_sizes(paths[0].parent, directories[1], lambda: b"x" * BLOCK_BYTES) - {0} == {BLOCK_BYTES}
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_large_write_has_an_earlier_mtime_than_a_later_change(paths, directories, mode):
+    data = mmap.mmap(-1, MIB)
+    data.write(b"x" * MIB)
+    late_count = 0
+    for _ in range(20):
+        with open(paths[0], mode, buffering=0) as file, open(directories[1] / "input", "wb", buffering=0) as later_file:
+            file.write(data)
+            later_file.write(b"x")
+        late_count += paths[1].stat().st_mtime_ns > (directories[1] / "input").stat().st_mtime_ns
+        paths[0].unlink()
+    assert late_count == 0
 
 
 @pytest.mark.parametrize("mode", ["wb", "ab"])

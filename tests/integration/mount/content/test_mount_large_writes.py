@@ -5,13 +5,13 @@ import os
 BLOCK_BYTES = 4 << 20
 
 
-def observe_sizes(written_directory, observed_directory, make_block=lambda: bytes(BLOCK_BYTES)):
+def observe_sizes(written_directory, observed_directory):
     """Returns the sizes that new files have during their only write."""
     sizes = set()
     with concurrent.futures.ThreadPoolExecutor(1) as executor:
         for name in map(str, range(8)):
             with open(written_directory / name, "wb", buffering=0) as file:
-                write = executor.submit(file.write, make_block())
+                write = executor.submit(file.write, bytes(BLOCK_BYTES))
                 while not write.done():
                     sizes.add(os.stat(observed_directory / name).st_size)
                 assert write.result() == BLOCK_BYTES
