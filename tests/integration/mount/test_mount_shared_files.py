@@ -39,22 +39,25 @@ def test_slow_mount_delays_no_link_of_a_shared_reference(mounted_cluster, direct
         events = mounted_cluster.run_json("events")["events"]
         return [name for name in names if events[name] != initial_events[name]]
 
+    def measure_two_links():
+        start_time = time.monotonic()
+        expected_count = link_counts[1] + 2
+        wait_until(lambda: link_counts[1] >= expected_count, 60, "two links of the second mount", 0.005)
+        return time.monotonic() - start_time
+
     link_counts = [0, 0]
     (directories[0] / "reference").write_text("ACGT")
     for index in range(2):
         (directories[0] / f"run{index}").mkdir()
     initial_events = mounted_cluster.run_json("events")["events"]
-    durations = []
+    durations, control_durations = [], []
     with repeat_in_background(lambda _: link_reference(0)), repeat_in_background(lambda _: link_reference(1)):
         for _ in range(100):
             time.sleep(0.05)
+            control_durations.append(measure_two_links())
             with pause_processes(mounted_cluster.get_mount_pid(0)):
-                start_time = time.monotonic()
-                expected_count = link_counts[1] + 2
-                wait_until(lambda: link_counts[1] >= expected_count, 60, "two links beside the paused mount", 0.005)
-                durations.append(time.monotonic() - start_time)
+                durations.append(measure_two_links())
     assert not list_new_events("sender.reservation_awaited", "link_count.observer_waited",
                                "link_count.overtaking_waited")
-    # Only a slow machine excuses a long duration. The other waits for the paused mount have these counters.
-    assert max(durations) < 0.5 or not list_new_events("lock.waited", "link_count.reservation_waited",
-                                                       "lease.waited_out", "delegation.recalled")
+    # Only a machine that is slow without the pause too excuses a long duration.
+    assert max(durations) < max(0.5, 4 * max(control_durations))
