@@ -143,8 +143,8 @@ struct ClientOptions {
   // Called when a lease is recalled, after find_lease has stopped returning it. The recall is acknowledged when the
   // task finishes. The task may run while this client's own rename, rmdir or chmod of that directory waits for it.
   std::function<Task<>(DirectoryLease lease)> on_lease_recall;
-  // Called after another client's rename or removal of a directory for which get_directory_name got no lease. That
-  // operation returns when the task finishes, or after 300 ms.
+  // Called after another client's rename or removal of a directory whose name this one has read, and after its chown of
+  // a file that this one may hold. That operation waits for the task, unless this client is silent for 300 ms.
   std::function<Task<>(FileId directory_id)> on_directory_change;
 };
 

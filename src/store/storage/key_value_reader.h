@@ -19,7 +19,7 @@ inline constexpr size_t kSmallRangeSnapshotBytes = 64 << 10;
 using RowVisitor = std::function<bool(std::string_view key, std::string_view value)>;
 
 // Synchronous reads of ordered rows. A read never returns wrong or partial data: a store that detects corruption
-// records it and stops the process, and the next start rebuilds the replica from its peers.
+// throws (see storage/read_failure.h), and the replica is closed and rebuilt from its peers.
 class KeyValueReader {
  public:
   virtual ~KeyValueReader() = default;
