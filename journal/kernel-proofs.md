@@ -4,7 +4,7 @@ A model that wrote none of the arguments tried to refute those of the mount's 22
 Linux 6.1.197 and 6.12.124; each is in both versions unless a cell says otherwise. It did not read Linux 7.3, the kernel's headers or the
 security modules, so no claim about those is confirmed. A confirmation covers the FUSE protocol, not fanotify, BPF or a changed kernel.
 
-"Observed" means one run and one control against a minimal FUSE server on Linux 7.3. No fix below was built into the mount or measured.
+"Observed" means one run and one control against a minimal FUSE server on Linux 7.3. No fix below was built into the mount or measured, unless its verdict says so.
 
 Several arguments overlook one request. With `default_permissions` and no attribute timeout, `may_lookup` sends a `GETATTR` of the directory
 before each name, and before that directory is locked. The mount can delay it, and it proves that the call had begun.
@@ -32,4 +32,4 @@ before each name, and before that directory is locked. The mount can delay it, a
 | [mapped-writes-visible-late](bugs/mapped-writes-visible-late.md) | An exit waits for no request, so nothing can be refused | `fs/fuse/file.c`: `fuse_vma_close`, `fuse_page_mkwrite`, `fuse_writepages_send`, `fuse_file_release`, `fuse_file_put` | **Holds only in part:** confirmed that the exit waits for neither the writeback's reply nor `RELEASE`. The home could still refuse other mounts' opens while the delegation is unresolved. That was not tried; after a mount's death it would last until an operator ends it |
 | [unlock-precedes-mapped-stores](bugs/unlock-precedes-mapped-stores.md) | None | `fs/fuse/dev.c`: `fuse_retrieve`; `fs/fuse/file.c`: `fuse_launder_folio` (6.12) | **No proof, and no attempt.** The unlock is a request, so the mount can first collect the stores of its other files |
 | [later-write-is-visible-first](bugs/later-write-is-visible-first.md) | None | Nothing; library clients have it too | **No proof, and no attempt.** The client chooses the order |
-| [link-after-denied-repetition-links-other-file](bugs/link-after-denied-repetition-links-other-file.md) | The kernel denies the repetition without a request | `fs/namei.c`: `do_linkat`, `vfs_link`; `fs/fuse/dir.c`: `fuse_permission` | **No proof, and no attempt.** No `LINK` arrives, but the denial follows from the mount's own reply to a `GETATTR`. The mount can end its refusal there, as the bug's file proposes |
+| [link-after-denied-repetition-links-other-file](bugs/link-after-denied-repetition-links-other-file.md) | The kernel denies the repetition without a request | `fs/namei.c`: `do_linkat`, `vfs_link`; `fs/fuse/dir.c`: `fuse_permission` | **Refuted, and fixed.** No `LINK` arrives, but the denial follows from the mount's own reply to a `GETATTR`, at which the mount now marks its refusal. A killed repetition has no proof and no reproduction |

@@ -10,6 +10,6 @@ Status: fixed
 - **Fix:** A lookup that can end the repetition removes the refusal: a missing source or directory, or an existing target. If the repetition continues nevertheless and meets
   another replacement, it gets `ESTALE` without an effect. An unreadable repetition also links the file that the kernel has resolved, as long as that has a name.
 - **Rejected:** Linking only that file. `test_replaced_name_is_always_readable_and_linkable` replaces a name in a loop, and would get a false `ENOENT` outside the PID namespace.
-- **Limit** ([open](link-after-denied-repetition-links-other-file.md)): The refusal survives if the repetition is killed, or denied after a concurrent `chmod`. A link of a descriptor of a deleted file of the same name to the same
+- **Limit:** The refusal survives if the repetition is killed; a denial after a concurrent `chmod` [is handled](link-after-denied-repetition-links-other-file.md). A link of a descriptor of a deleted file of the same name to the same
   target, within a minute, then links the name's file instead of failing.
 - **Test:** `test_mount_refused_calls.py::test_caller_outside_the_pid_namespace_links_the_file_of_its_descriptor`: 12 of 40 links were wrong before.

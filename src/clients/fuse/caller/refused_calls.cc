@@ -1,6 +1,10 @@
 #include "fuse/caller/refused_calls.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+
+#include "fuse/nodes/permissions.h"
 
 namespace hlfs {
 namespace {
@@ -8,6 +12,13 @@ namespace {
 // A repetition may wait for a failover, or fail in the kernel without a request.
 constexpr Duration kRepetitionTimeout = 1min;
 constexpr size_t kMaximumSharedRefusalCount = 256;
+
+// The checks of may_lookup, may_create, may_linkat and vfs_link.
+bool is_link_denied(const Caller& caller, const Refusal& link, const EntryName& name, const Attributes& file) {
+  if (!link.has_outdated_path && name == link.source_name) return is_directory(file) || !may_link(caller, file);
+  return is_directory(file) &&
+         !check_access(caller, file, get_file_id(file) == link.name.directory_id ? W_OK | X_OK : X_OK);
+}
 
 }  // namespace
 
@@ -62,6 +73,19 @@ void RefusedCalls::record_lookup(uint32_t thread_id, const EntryName& name, bool
     return name == refusal.name ? is_found : !is_found && (was_directory || name.name == refusal.source_name.name);
   });
   if (thread->second.empty()) refusals_.erase(thread);
+}
+
+void RefusedCalls::record_permissions(const Caller& caller, const EntryName& name, const Attributes& file) {
+  const auto thread = refusals_.find(caller.thread_id);
+  if (thread == refusals_.end()) return;
+  const Caller checked = caller.without_kernel_checks();
+  for (Refusal& refusal : thread->second) {
+    if (refusal.kind != Refusal::Kind::kLink || refusal.paths) continue;
+    // Only the kernel knows the supplementary groups of thread id 0.
+    refusal.may_have_ended |=
+        is_link_denied(checked, refusal, name, file) ||
+        (caller.thread_id == 0 && is_link_denied(checked.with_groups({file.group_id()}), refusal, name, file));
+  }
 }
 
 bool RefusedCalls::requires_private_node(uint32_t thread_id, const EntryName& name, const Node* node) const {

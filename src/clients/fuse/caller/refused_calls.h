@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/result.h"
+#include "fuse/caller/caller.h"
 #include "fuse/caller/system_call.h"
 #include "fuse/nodes/node_table.h"
 #include "runtime/runtime.h"
@@ -24,6 +25,7 @@ struct Refusal {
   std::optional<std::vector<std::string>> paths;  // For kLink: the call's arguments, if they are readable.
   SystemCall call;                                // For kLink.
   bool has_outdated_path = false;                 // For kLink: the source's name has not been checked.
+  bool may_have_ended = false;                    // For kLink: the kernel may have denied the repetition.
   Instant expiry;
 };
 
@@ -44,6 +46,8 @@ class RefusedCalls {
   // For each lookup. Removes the refusals of unreadable links whose repetition may end with its result, because a later
   // link of a descriptor could not be told from it. `was_directory` describes the kernel's entry.
   void record_lookup(uint32_t thread_id, const EntryName& name, bool is_found, bool was_directory);
+  // For each reply with the mode of `file`, which has `name`. Sets may_have_ended if that mode can deny a repetition.
+  void record_permissions(const Caller& caller, const EntryName& name, const Attributes& file);
   // Whether the repetition must resolve `name` to a private node. `node` is the name's current one, or null.
   bool requires_private_node(uint32_t thread_id, const EntryName& name, const Node* node) const;
 

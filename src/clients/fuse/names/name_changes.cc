@@ -150,6 +150,11 @@ Task<Result<NodeEntry>> NameChanges::link(Caller caller, NodeId node_id, NodeId 
   } else if (may_be_name && refusal && !refusal->paths) {
     // An unreadable call may be the link of a descriptor, which follows a repetition that the kernel has denied.
     file = co_await mount_.client.link(source.file_id, target);
+    if (is_missing(file) && refusal->may_have_ended) {
+      // The repetition of a descriptor's link has the same node. If this is a repetition, it fails without an effect.
+      co_return co_await refuse_link(
+          caller, {.name = target, .node_ids = {node_id}, .source_name = source_name, .may_have_ended = true});
+    }
   }
   if (is_missing(file)) file = co_await start_link();
   if (file && file->type() != source.type) {

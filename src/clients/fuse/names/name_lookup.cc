@@ -155,6 +155,7 @@ void NameLookup::record_result(const Caller& caller, const Node& parent, const s
     const Node* node = mount_.nodes.find_entry(parent.id, name);
     mount_.refused_calls.record_lookup(caller.thread_id, {parent.file_id, name}, entry != nullptr,
                                        node != nullptr && node->is_directory());
+    if (entry != nullptr) mount_.refused_calls.record_permissions(caller, {parent.file_id, name}, entry->attributes);
   }
   if (entry == nullptr || is_directory(entry->attributes)) return;
   const Attributes& file = entry->attributes;

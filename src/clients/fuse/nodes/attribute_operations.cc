@@ -53,6 +53,7 @@ Task<Result<Attributes>> AttributeOperations::get_attributes(Caller caller, Node
     HLFS_CO_TRY_ASSIGN(attributes, co_await include_foreign_writes(caller, std::move(attributes)));
   }
   co_await mount_.store_permissions(caller, node, attributes);
+  mount_.refused_calls.record_permissions(caller, node.name, attributes);
   co_await mount_.sizes.prepare_stat_reply(caller.thread_id, node, attributes);
   mount_.link_counts.prepare_stat_reply(caller.thread_id, node, attributes);
   // `tar --sparse` takes a file without blocks for one hole, and sends no SEEK_DATA that would collect the stores.

@@ -11,7 +11,6 @@ import time
 import pytest
 
 from background_calls import repeat_in_background
-from known_issues import expect_failure
 from local_cluster import import_hlfs
 from mount_support import AT_FDCWD, LIBC, requires_fuse
 from test_mount_isolation import NOBODY, mount_in_pid_namespace
@@ -192,5 +191,5 @@ def test_link_of_a_deleted_file_fails_after_a_denied_link(start_cluster):
                 client.rename(f"/{name}/replacement", f"/{name}/source")
                 result = LIBC.linkat(AT_FDCWD, b"/proc/self/fd/%d" % file.fileno(), AT_FDCWD,
                                      bytes(mount_point / name / "target"), AT_SYMLINK_FOLLOW)
-            with expect_failure("link-after-denied-repetition-links-other-file", is_intermittent=True):
-                assert result != 0
+                error_number = ctypes.get_errno()
+            assert (result, error_number) == (-1, errno.ENOENT)
