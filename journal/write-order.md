@@ -16,9 +16,23 @@ the full size with a hole, which a size check or a resumed transfer accepts. Fil
 | The client sends one request at a time | The links and the disks no longer overlap | Not built |
 | **The home stores the blob, and then waits until the size reaches the offset** | No round trip: the entry is proposed directly after its predecessor's | Chosen. No zeros at any of these sizes |
 
-Only adjacent writes are ordered. A writer that skips ranges can still expose a later range first. That stays: content is promised only
-  after `fsync`, `close` or an unlock, such a file has holes in any order, and ordering all writes would serialize random ones. A request that has waited in the
-client fails if another write of the file has failed meanwhile.
+A request that has waited in the client fails if another write of the file has failed meanwhile.
+
+## Writes after a gap
+
+At first only adjacent writes were ordered, so a writer that skipped a range [exposed the later range first](bugs/later-write-is-visible-first.md). Now a write beyond the size
+waits in the client for the earlier writes between the size and its offset. That costs one commit's latency per gap, also on a slow network. Writes within the size stay concurrent.
+
+Milliseconds from `open` to the end of `close` on a mount, in three alternating runs on four processors, at a load average of 100 to 240 on 32:
+
+| Writes | Disk, before | Disk, after | tmpfs, before | tmpfs, after |
+|---|---|---|---|---|
+| 1,000 of 4 KiB, ascending, with gaps of 4 KiB | 723, 940, 607 | 2,201, 2,360, 1,976 | 531, 714, 922 | 1,140, 1,126, 1,288 |
+| 64 of 1 MiB, ascending, with gaps of 1 MiB | 290, 403, 278 | 782, 791, 762 | 253, 357, 480 | 810, 890, 848 |
+| The first row's, in random order | 548, 774, 553 | 555, 702, 540 | 522, 784, 795 | 967, 809, 743 |
+| 64 of 1 MiB, adjacent | 276, 451, 237 | 255, 290, 251 | 221, 423, 360 | 361, 283, 419 |
+
+The last two rows are within the noise. Not built: a request could name the end of its predecessor, so that the home orders sparse writes as it does adjacent ones.
 
 ## How long the home waits
 

@@ -158,13 +158,19 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
   co_return reply;
 }
 
-// Consecutive writes extend the file in order. Otherwise a reader, or a crash of this client, would expose a hole.
+// Ascending writes extend the file in order. Otherwise a reader, or a crash of this client, would expose a hole.
 Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
   bool may_overlap = true;
   while (write.offset > attributes_.size() && write.sequence > failed_sequence_) {
-    const PendingWrite* const predecessor = writes_.find_predecessor(write);
+    const PendingWrite* const predecessor = writes_.find_predecessor(write, attributes_.size());
     if (predecessor == nullptr) break;
-    if (!may_overlap || !streamed_sequences_.contains(predecessor->sequence)) {
+    const bool is_adjacent = predecessor->offset.value_or(0) + predecessor->get_size() == write.offset;
+    if (predecessor->state == PendingWrite::State::kOpen) {
+      send_all_writes();
+      continue;
+    }
+    // The home can wait only for a write that ends at this offset.
+    if (!may_overlap || !is_adjacent || !streamed_sequences_.contains(predecessor->sequence)) {
       co_await write_advanced_.wait();
       continue;
     }

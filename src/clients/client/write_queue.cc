@@ -105,12 +105,17 @@ void WriteQueue::remove_write(uint64_t sequence) {
   writes_.erase(write);
 }
 
-const PendingWrite* WriteQueue::find_predecessor(const PendingWrite& write) const {
-  const auto predecessor = std::ranges::find_if(writes_, [&](const PendingWrite& other) {
-    return other.sequence < write.sequence && other.state != State::kOpen && other.offset &&
-           *other.offset + other.get_size() == write.offset;
-  });
-  return predecessor == writes_.end() ? nullptr : &*predecessor;
+const PendingWrite* WriteQueue::find_predecessor(const PendingWrite& write, uint64_t file_size) const {
+  const PendingWrite* predecessor = nullptr;
+  uint64_t highest_end = file_size;
+  for (const PendingWrite& other : writes_) {
+    if (other.sequence >= write.sequence || !other.offset) continue;
+    const uint64_t end = *other.offset + other.get_size();
+    if (end <= highest_end || end > write.offset) continue;
+    predecessor = &other;
+    highest_end = end;
+  }
+  return predecessor;
 }
 
 uint64_t WriteQueue::compute_final_size(uint64_t size) const {

@@ -60,8 +60,8 @@ class WriteQueue {
 
   uint64_t get_last_sequence() const { return last_sequence_; }
   bool has_write_up_to(uint64_t sequence) const { return !writes_.empty() && writes_.front().sequence <= sequence; }
-  // Returns an earlier write that is not open and ends where `write` begins, or null.
-  const PendingWrite* find_predecessor(const PendingWrite& write) const;
+  // Returns the earlier write with the highest end that is above `file_size` and not above `write.offset`, or null.
+  const PendingWrite* find_predecessor(const PendingWrite& write, uint64_t file_size) const;
   // Returns the properties of the oldest write, or null.
   const WriteProperties* find_first_properties() const {
     return writes_.empty() ? nullptr : &writes_.front().properties;

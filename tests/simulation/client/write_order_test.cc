@@ -38,6 +38,22 @@ TEST_P(WriterCrashTest, SequentialWriterLeavesNoHole) {
   }
 }
 
+TEST_F(WriteOrderTest, WriteAfterGapExtendsTheFileAfterTheEarlierWrites) {
+  constexpr uint64_t kOffset = kTransferBlockBytes - 1;
+  ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file", {.must_create = true})));
+  ASSERT_OK(run_task(write_sequentially(*file, 1)));
+  cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 200'000);
+  // The first write is slow, the second one stays open for merging, and the third one ends its block.
+  ASSERT_OK(run_task(file->write(100, Buffer(std::string(900'000, 'x')))));
+  ASSERT_OK(run_task(file->write(kOffset - 100, Buffer(std::string("x")))));
+  ASSERT_OK(run_task(file->write(kTransferBlockBytes + kOffset, Buffer(std::string("x")))));
+  while (run_task(second_.get_attributes("/file")).value().size() <= kTransferBlockBytes) simulator_.run_for(10ms);
+  first_machine_.get_process().pause();
+  cluster_.get_network().reset_connections(first_machine_.get_process());
+  ASSERT_OK_AND_ASSIGN(const Buffer content, run_task(second_.read_file("/file")));
+  EXPECT_EQ(std::ranges::count(content.get_view(), 'x'), 900'003);
+}
+
 TEST_F(WriteOrderTest, ShortWriteAwaitsItsSlowPredecessorWithoutRepetition) {
   ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file", {.must_create = true})));
   for (size_t index = 0; index < cluster_.get_options().server_count; ++index) {

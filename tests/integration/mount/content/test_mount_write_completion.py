@@ -218,11 +218,21 @@ def test_killed_process_with_a_dirty_mapping_ends_in_an_outage(start_cluster):
 
 
 @pytest.mark.native_only
-def test_reader_that_sees_a_write_sees_the_earlier_one_before_a_gap(directories):
+def read_first_byte_after_later_write(directories, initial_size):
     offset = 8 << 20
     with open(directories[0] / "file", "wb") as writer, open(directories[1] / "file", "rb") as reader:
+        writer.truncate(initial_size)
         os.pwrite(writer.fileno(), b"1", 0)
         os.pwrite(writer.fileno(), b"2" * offset, offset)
         wait_until(lambda: os.pread(reader.fileno(), 1, offset) == b"2", poll_seconds=0.001)
-        with expect_failure("later-write-is-visible-first", is_intermittent=True):
-            assert os.pread(reader.fileno(), 1, 0) == b"1"
+        return os.pread(reader.fileno(), 1, 0)
+
+
+def test_reader_that_sees_a_write_sees_the_earlier_one_before_a_gap(directories):
+    assert read_first_byte_after_later_write(directories, 0) == b"1"
+
+
+def test_reader_that_sees_a_write_sees_the_earlier_one_within_the_size(directories):
+    first_byte = read_first_byte_after_later_write(directories, 1)
+    with expect_failure("later-write-is-visible-first", is_intermittent=True):
+        assert first_byte == b"1"
