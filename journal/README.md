@@ -33,6 +33,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [raft-recovery](raft-recovery.md) | A restarted replica asks every voter, because its disk may be old | The wait for a member that is down, by [member-exclusion](member-exclusion.md) |
 | [member-exclusion](member-exclusion.md) | A member that is down loses its vote | |
 | [five-voters](five-voters.md) | Five voters, three of which hold blobs | |
+| [passive-voters](passive-voters.md) | A group with five voters keeps five; an exclusion only ends the wait of a restart | |
 | [cheaper-followers](cheaper-followers.md) | What five voters cost, and why appends to metadata members are not delayed | |
 | [unconfirmed-cleanup-replies](unconfirmed-cleanup-replies.md) | Marker queries and orphan lists need no round of heartbeats | |
 | [history-id](history-id.md) | One history id and an explicit restore | |
@@ -56,6 +57,8 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 |---|---|---|
 | [rebalance-pacing](rebalance-pacing.md) | The queue delay of links and disks paces blobs, and the clients' latency paces batches of metadata | The blob throttles and fixed rates of parts 2 and 4, by part 1; the shards' throttles, by [background-scheduler](background-scheduler.md). The CPU affinity of part 3 was deleted |
 | [background-scheduler](background-scheduler.md) | One scheduler paces the handoffs, moves and repairs of all shards of a server | |
+| [bulk-removal](bulk-removal.md) | Bulk removals as background work | |
+| [bounded-steps](bounded-steps.md) | The limits of scans, log entries and open listings | |
 | [precopy](precopy.md) | New servers receive the blobs of a growth before they own a name | |
 | [precopy-rate](precopy-rate.md) | The shards of a server share one transit limit | |
 | [growth-tail](growth-tail.md) | The tail of a growth: noisy round trips, lagging servers and later scans | |
@@ -72,6 +75,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [several-disks](several-disks.md) | A hash places each blob on a disk; the sweep rebuilds a failed one | |
 | [blob-store](blob-store.md) | One file per blob | Its limit on blob writes, by [data-path](data-path.md#pacing) |
 | [retention-until-flush](retention-until-flush.md) | Deleted blobs and moved files stay until a flush | |
+| [failed-row-reads](failed-row-reads.md) | A damaged block closes only its replica | |
 | [data-path](data-path.md) | The disk's latency paces large writes | |
 | [resource-exhaustion](resource-exhaustion.md) | Servers reserve inodes and descriptors | |
 | [snapshots](snapshots.md) | A snapshot is a cut in three rounds, and its saved rows are ordinary rows | |
@@ -169,3 +173,5 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [newcomer-check](newcomer-check.md) | Installing, growing and repairing a cluster from the manual alone |
 | [compatibility-check](compatibility-check.md) | The data and the examples of earlier releases |
 | [file-command-leads](file-command-leads.md) | What came of each lead about the file commands |
+| [remaining-leads](remaining-leads.md) | What came of the other leads about losses and wrong answers |
+| [kernel-proofs](kernel-proofs.md) | The mount's open wrong answers, checked against the kernel's source by a second model |

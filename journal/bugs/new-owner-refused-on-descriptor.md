@@ -1,5 +1,5 @@
 # A new owner gets EPERM on a descriptor that predates a remote `chown`
-Status: fixed, unless the mount is late
+Status: fixed in part
 
 Found by a model that read `fuse_do_setattr` while [making `default_permissions` unconditional](mount-skips-permission-checks.md), which introduced it.
 `fchmod`, `fchown` and `futimens` failed until the next lookup or `fstat` of the file, and changed nothing.
@@ -19,7 +19,8 @@ For a file, they are the clients that renew a handle of it, and the last two tha
 A file that no other client uses needs no message. Each recorded access takes 8 more bytes.
 
 **What remains.** The calls fail until the scan on a mount that does not answer for 300 ms. The home also misses a mount until its next renewal: after a failover or a move of the
-file, and if two other clients have accessed the file since an open of the last 500 ms. To register each open would cost a request. That is a refusal without an effect, but the kernel selects its errno.
+file, and if two other clients have accessed the file since an open of the last 500 ms. A tester model also got `EPERM` on a mount that had just created the file (40 of 40), because a create records no access,
+and in 2 to 14 of 40 rounds in which the other mount wrote before its `fchown`, for an unconfirmed cause. To register each open would cost a request. That is a refusal without an effect, but the kernel selects its errno.
 
 **Why no exact fix is possible** (Linux 6.1.197; `fs/fuse/dir.c`, `inode.c` and `dev.c`, and the same in 6.12.124). `chmod_common` and `vfs_utimes` reach `setattr_prepare` without a request, also after an invalidation of the attributes.
 Only `fuse_change_attributes_common` stores an owner, from a reply; no case of `fuse_notify` calls it. So a mount that is paused during the `chown` cannot act before the check.
