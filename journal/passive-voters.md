@@ -22,6 +22,8 @@ the answers of the excluded voters. At most one disk is old.
 2. If the voter itself has led, each of its quorums had a second active voter, which answers with that term and those entries.
 3. Both hold for the configurations next to the reported one, since an excluded voter is passive in them too. A later configuration follows a commit, which by 2 an answer reveals.
 4. Two empty disks can hide a commit whose third copy is on an excluded voter. A voter that sees two lost logs therefore awaits all voters.
+   It also does [beside one empty disk](bugs/old-and-empty-disk-hide-commit.md), where that costs no promised availability.
+5. Two confirmed voters of three active ones intersect every quorum, so [their third member](bugs/returned-voter-gives-no-majority.md) may be unconfirmed.
 
 ## Options
 
@@ -54,6 +56,6 @@ A leaving blob holder whose blobs are still needed stays as a learner.
 
 - A shard stops while three of its five voters are down. Before, it continued with two if they had failed over 5 s apart. No rule can offer both: after a commit on two servers,
   one of them can fail while the other returns with an old disk.
-- An upload beside two dead voters needs all three others, where two sufficed.
+- An upload beside two dead voters needs all three others, where two sufficed, unless one of them is [full](bugs/full-voter-beside-two-excluded-fails-uploads.md).
 - Each stop of a server adds four small entries to the log of each of its groups.
-- A server that stays down for the replacement timeout is still replaced. In a cluster of five servers its groups then have three voters, and their rules.
+- A server that stays down for the replacement timeout is still replaced. In a cluster of five servers its groups then have three voters, and [their rules](bugs/shutdown-after-replacement-blocks.md).

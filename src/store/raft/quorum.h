@@ -6,6 +6,8 @@
 // one quorum. journal/five-voters.md has the counterexamples of the weaker rules.
 //
 // Invariant: every quorum contains two voters that are not passive, and so one that answers the probe of any other.
+// Two confirmed voters of three active ones therefore intersect every other quorum, and the third member of their own
+// may be unconfirmed.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -22,12 +24,14 @@ constexpr int kActiveVotersPerQuorum = 2;
 struct VoterState {
   bool is_passive = false;
   bool is_swapped = false;
+  bool needs_confirmation = true;  // False for a passive voter if has_fixed_active_voters().
 };
 
 class QuorumCounter {
  public:
   // Call once for each voter of the configuration.
   void add_voter(QuorumStatus status, VoterState state = {}) {
+    if (status == QuorumStatus::kUnconfirmed && !state.needs_confirmation) status = QuorumStatus::kConfirmed;
     all_voters_.add_voter(status);
     if (!state.is_swapped) staying_voters_.add_voter(status);
     has_passive_voter_ |= state.is_passive;

@@ -226,7 +226,8 @@ class RaftNode {
     return !ignores_passive_state_ && contains_id(get_configuration().passive_voters(), voter);
   }
   VoterState get_voter_state(ServerId voter) const {
-    return {is_passive(voter), contains_id(get_configuration().swapped_voters(), voter)};
+    return {is_passive(voter), contains_id(get_configuration().swapped_voters(), voter),
+            !is_passive(voter) || !has_fixed_active_voters(get_configuration())};
   }
   Duration generate_duration(Duration maximum) { return Duration(random_() % (maximum.count() + 1)); }
 

@@ -32,6 +32,20 @@ bool is_obsolete(const proto::Configuration& configuration, uint64_t settled_ver
   return configuration.placement_version() < settled_version;
 }
 
+// Whether a commit by the only excluded voter, an empty one and one with an old disk would remain unnoticed. Without
+// those three, no leader could have been elected since. Beside two excluded voters, an empty one prevents every leader.
+bool may_miss_commit(const proto::Configuration& configuration, const std::map<ServerId, proto::ProbeReply>& reports,
+                     ServerId self, bool is_self_empty) {
+  const auto is_empty_active_voter = [&](uint32_t voter) {
+    if (contains_id(configuration.excluded_voters(), voter)) return false;
+    const auto report = reports.find(ServerId{voter});
+    return voter == self ? is_self_empty : report != reports.end() && report->second.is_empty();
+  };
+  return configuration.excluded_voters_size() == 1 &&
+         std::ranges::any_of(configuration.voters(), is_empty_active_voter) &&
+         std::ranges::none_of(reports, [](const auto& report) { return report.second.has_recent_leader(); });
+}
+
 }  // namespace
 
 RaftRecovery::RaftRecovery(ServerId self, const RaftOptions& options, const RaftPlacement& placement,
@@ -135,7 +149,7 @@ bool RaftRecovery::has_two_lost_logs(const proto::Configuration& configuration) 
 std::vector<ServerId> RaftRecovery::list_unanswered_voters() const {
   const proto::ProbeReply best = get_best_report();
   std::set<ServerId> voters = list_reported_voters(best);
-  if (!has_two_lost_logs(best.configuration())) {
+  if (!has_two_lost_logs(best.configuration()) && !may_miss_commit(best.configuration(), reports_, self_, is_empty())) {
     for (const uint32_t voter : best.configuration().excluded_voters()) voters.erase(ServerId{voter});
   }
   if (voters.empty() || is_obsolete(best.configuration(), settled_version_))
@@ -214,6 +228,13 @@ bool RaftRecovery::may_join_unconfirmed() const {
     const auto report = reports_.find(ServerId{voter});
     return report != reports_.end() && !report->second.is_empty();
   };
+  const auto is_active_with_log = [&](uint32_t voter) {
+    return !contains_id(configuration.excluded_voters(), voter) && has_reported_log(voter);
+  };
+  if (has_log_ && has_fixed_active_voters(configuration) && contains_id(configuration.excluded_voters(), self_) &&
+      std::ranges::count_if(configuration.voters(), is_active_with_log) >= kActiveVotersPerQuorum) {
+    return true;
+  }
   return 2 * std::ranges::count_if(configuration.voters(), has_reported_log) > configuration.voters_size();
 }
 

@@ -23,6 +23,13 @@
 
 namespace hlfs {
 
+// Whether `configuration` has three active voters, of which each quorum of it, of its predecessor and of any successor
+// contains two. A learner or a removed voter could be a fourth active one.
+inline bool has_fixed_active_voters(const proto::Configuration& configuration) {
+  return configuration.voters_size() == 5 && configuration.excluded_voters_size() == 2 &&
+         configuration.learners().empty() && !configuration.has_removed_voter();
+}
+
 class RaftRecovery {
  public:
   struct Start {

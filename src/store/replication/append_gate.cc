@@ -19,6 +19,12 @@ proto::Command parse_command(const proto::LogEntry& entry) {
   return command;
 }
 
+// Beside two passive voters, every commit needs `server`. The leader proposes only blobs that two voters store.
+bool is_needed_for_commit(const proto::Configuration& configuration, ServerId server) {
+  return configuration.passive_voters_size() >= 2 && contains_id(configuration.voters(), server) &&
+         !contains_id(configuration.passive_voters(), server);
+}
+
 }  // namespace
 
 void AppendGate::collect_missing_blobs(LogIndex index, std::vector<RequiredBlob>& missing) const {
@@ -46,7 +52,10 @@ LogIndex AppendGate::find_writable_index() {
     if (index <= cleared_.index && node_.get_log().contains(cleared_)) continue;
     collect_missing_blobs(index, missing);
     if (missing.empty()) continue;
-    const bool should_defer = is_out_of_space_ && may_defer_entry(index);
+    const bool is_full = (error_ && error_->code == ErrorCode::kNoSpace) || context_.disks.is_full(kMaximumBlobBytes);
+    const bool should_defer =
+        (is_out_of_space_ && may_defer_entry(index)) ||
+        (is_full && is_needed_for_commit(node_.get_log().get_latest_configuration(), context_.self));
     if (tasks_.empty()) tasks_.spawn(should_defer ? defer_missing_blobs(index) : fetch_missing_blobs(index));
     return index - 1;
   }
@@ -98,8 +107,10 @@ Task<> AppendGate::fetch_missing_blobs(LogIndex first_index) {
 Task<> AppendGate::defer_missing_blobs(LogIndex first_index) {
   std::vector<RequiredBlob> missing;
   LogIndex index = first_index;
-  while (index <= node_.get_commit_index() && missing.size() < kDeferredBatchSize)
-    collect_missing_blobs(index++, missing);
+  const LogIndex last_index = is_needed_for_commit(node_.get_log().get_latest_configuration(), context_.self)
+                                  ? node_.get_log().get_last_index()
+                                  : node_.get_commit_index();
+  while (index <= last_index && missing.size() < kDeferredBatchSize) collect_missing_blobs(index++, missing);
   const LogPosition last = node_.get_log().get_position(index - 1);
   const uint64_t generation = context_.disks.get_generation();
   co_await blobs_.defer_blobs(last.index, std::move(missing));

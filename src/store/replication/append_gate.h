@@ -1,5 +1,6 @@
 // Holds a follower's entries back from its log until their blobs are durable. A full follower passes the committed
 // ones, whose blobs a majority has, so that it receives deletions and can replace a failed member of that majority.
+// Beside two passive voters it also passes the uncommitted ones, as a metadata member does.
 #pragma once
 
 #include <optional>

@@ -21,6 +21,7 @@ struct UploadProgress {
   Instant start_time;
   Instant retry_time;  // When failed transfers are next repeated, if the upload still lacks copies.
   std::optional<Instant> quorum_time;
+  bool accepts_two_copies = false;  // See is_third_copy_refused().
   std::set<ServerId> late_followers;
   std::optional<LogIndex> entry_index;  // Of the first entry that adds the blob.
 
@@ -71,10 +72,16 @@ int64_t count_voters(const proto::Configuration& configuration, Predicate predic
   return std::ranges::count_if(configuration.voters(), [&](uint32_t voter) { return predicate(ServerId{voter}); });
 }
 
-template <class Predicate>
-bool has_required_copies(const proto::Configuration& configuration, const GroupPlacement& placement,
-                         Predicate has_copy) {
-  return count_voters(configuration, has_copy) >= get_required_copy_count(configuration, placement);
+// Whether two voters are excluded and another one is full, so that only two of five can store the blob.
+bool is_third_copy_refused(const proto::Configuration& configuration, const UploadProgress& progress) {
+  return configuration.excluded_voters_size() >= 2 &&
+         count_voters(configuration, [&](ServerId voter) { return !progress.may_have_space(voter); }) > 0;
+}
+
+int64_t get_required_copy_count(const proto::Configuration& configuration, const GroupPlacement& placement,
+                                const UploadProgress& progress) {
+  const int64_t count = get_required_copy_count(configuration, placement);
+  return progress.accepts_two_copies ? std::min(count, kBlobCopyCount - 1) : count;
 }
 
 Task<Status> send_blob(const ReplicaContext& context, ShardId shard, ServerId receiver, proto::BlobReference blob,
@@ -167,7 +174,9 @@ uint64_t BlobUploader::get_watermark() const {
 bool BlobUploader::are_uploads_durable_in(const proto::Configuration& configuration) const {
   return std::ranges::all_of(*registered_uploads_, [&](const auto& upload) {
     const auto is_stored = [&](ServerId voter) { return upload.second->is_stored(voter); };
-    return !upload.second->quorum_time || has_required_copies(configuration, blobs_.get_placement(), is_stored);
+    return !upload.second->quorum_time ||
+           count_voters(configuration, is_stored) >=
+               get_required_copy_count(configuration, blobs_.get_placement(), *upload.second);
   });
 }
 
@@ -287,13 +296,15 @@ Task<Status> BlobUploader::replicate_blob(proto::BlobReference blob, Buffer cont
 
   while (true) {
     const proto::Configuration& configuration = node_.get_log().get_latest_configuration();
-    // After an exclusion, two copies are a majority, but a third voter that is up still gets one first.
-    const int64_t copy_count = std::max(get_required_copy_count(configuration, blobs_.get_placement()),
-                                        has_substitutes() ? start_substitute_transfers(blob, is_move) : 0);
+    // A move can wait, and its source has more copies.
+    progress->accepts_two_copies = !is_move && is_third_copy_refused(configuration, *progress);
+    const int64_t required_count = get_required_copy_count(configuration, blobs_.get_placement(), *progress);
+    // Where two copies suffice, a third voter that is up still gets one first.
+    const int64_t copy_count =
+        std::max(required_count, has_substitutes() ? start_substitute_transfers(blob, is_move) : 0);
     const auto is_stored = [&](ServerId voter) { return progress->is_stored(voter); };
     if (count_voters(configuration, is_stored) >= copy_count && progress->outcomes.at(context_.self)) break;
-    if (!has_required_copies(configuration, blobs_.get_placement(),
-                             [&](ServerId voter) { return progress->may_be_stored(voter); })) {
+    if (count_voters(configuration, [&](ServerId voter) { return progress->may_be_stored(voter); }) < required_count) {
       // One full disk beside an unresponsive or excluded replica is a temporary failure, until kMemberReturnTimeout.
       if (may_majority_have_space(*progress, node_) && !node_.is_majority_full()) {
         co_return make_error(ErrorCode::kUnreachable, "a majority of the replicas could not store the blob");

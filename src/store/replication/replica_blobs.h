@@ -7,6 +7,7 @@
 // former blob holder, until the blob holders have them.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -103,10 +104,11 @@ class ReplicaBlobs {
   // Whether a full replica may continue without the blobs of committed entries. A learner that replaces a member may
   // not, so that the planner selects another server.
   bool may_defer_blobs(const proto::Configuration& configuration) const;
-  // Records that the blobs of the committed entries up to `index` are left to the sweep. It trusts the names of
+  // Records that the blobs of the entries up to `index` are left to the sweep. It trusts the names of
   // files, so this first removes those of `blobs` that interrupted uploads have left.
   Task<> defer_blobs(LogIndex index, std::vector<RequiredBlob> blobs);
-  LogIndex get_deferred_index() const { return deferred_index_; }
+  // Uncommitted entries may have been truncated since defer_blobs().
+  LogIndex get_deferred_index() const { return std::min(deferred_index_, node_.get_log().get_last_index()); }
   // Makes a blob durable here unless it has lost its row. Fails with kCorruption if it is lost on every replica.
   Task<Status> restore_blob(proto::BlobReference blob);
   // Calls `transfer` with each index of `blobs`, for as many at once as the server's budget of bytes allows. Starts no

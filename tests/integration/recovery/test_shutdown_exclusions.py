@@ -3,8 +3,9 @@ import time
 
 import pytest
 
-from availability_support import create_cluster_in_domains, limit_loopback_rate, terminate_server
-from availability_support import wait_until_runs_accept_changes, write_runs
+from availability_support import RUN_DIRECTORIES, create_cluster_in_domains, limit_loopback_rate, list_failed_paths
+from availability_support import terminate_server, wait_until_runs_accept_changes, write_runs
+from known_issues import expect_failure
 from local_cluster import wait_until
 from separate_servers import SeparateServers
 
@@ -56,3 +57,20 @@ def test_six_of_seven_servers_serve_after_a_shutdown_during_a_replica_move(tmp_p
                 terminate_server(cluster, server_id)
                 time.sleep(0.3)
         check_start_without_server_0(cluster)
+
+
+def test_four_of_five_servers_serve_after_a_shutdown_that_exceeds_the_replacement_timeout(tmp_path):
+    with SeparateServers(tmp_path, 5) as cluster:
+        create_cluster_in_domains(cluster, 5, 5)
+        write_runs(cluster, 0)
+        cluster.run("cluster", "set", "--replacement-timeout", 1)
+        terminate_server(cluster, 4)
+        wait_until(lambda: "SERVER_FAILED" in cluster.get_problem_codes())
+        cluster.wait_for_rebalance()
+        for server_id in (3, 2, 1, 0):
+            terminate_server(cluster, server_id)
+        for server_id in range(1, 5):
+            cluster.start_server(server_id)
+        failed_paths = list_failed_paths(cluster, RUN_DIRECTORIES, lambda client, path: client.mkdir(f"{path}/new"), 8)
+        with expect_failure("shutdown-after-replacement-blocks", is_intermittent=True):
+            assert failed_paths == []

@@ -85,6 +85,21 @@ class BlobCopiesTest : public testing::Test {
     get_drive(index).get_options().capacity_bytes = get_drive(index).get_used_bytes() * 11 / 10;
   }
 
+  // The files exceed the reserve of the full server. Its leadership, if any, ends with the first upload.
+  void check_writes_beside_two_excluded_voters(uint32_t full_index) {
+    for (const uint32_t index : {holders_[2], metadata_members_[0]}) cluster_->get_server(index).crash();
+    run_for(10s);
+    fill_drive(full_index);
+    for (; file_count_ < kFileCount; ++file_count_) {
+      const Instant start_time = cluster_->get_simulator().get_time();
+      ASSERT_OK(cluster_->execute(
+          *client_, history::make_create({directory_id_, std::to_string(file_count_)}, 1 << 20, file_count_)));
+      if (file_count_ > 0) EXPECT_LT(to_seconds(cluster_->get_simulator().get_time() - start_time), 0.5);
+    }
+    EXPECT_LT(list_files(full_index).size(), kFileCount);
+    check_final_state();
+  }
+
   // Requires three intact copies of each blob, once the faults have healed.
   void check_final_state() {
     ASSERT_OK(cluster_->check_final_state());
@@ -198,6 +213,21 @@ TEST_F(BlobCopiesTest, FullMemberThatLeavesBesideAFullHolderFailsNoWrite) {
   ASSERT_THAT(fetch_shard().leaving_members(), Contains(holders_[2]));
   create_files();
   check_final_state();
+}
+
+TEST_F(BlobCopiesTest, FullLeaderBesideTwoExcludedVotersFailsNoWrite) {
+  create_cluster(5);
+  check_writes_beside_two_excluded_voters(holders_[0]);
+}
+
+TEST_F(BlobCopiesTest, FullHolderBesideTwoExcludedVotersFailsNoWrite) {
+  create_cluster(5);
+  check_writes_beside_two_excluded_voters(holders_[1]);
+}
+
+TEST_F(BlobCopiesTest, FullMetadataMemberBesideTwoExcludedVotersFailsNoWrite) {
+  create_cluster(5);
+  check_writes_beside_two_excluded_voters(metadata_members_[1]);
 }
 
 TEST_F(BlobCopiesTest, FormerMemberDeletesUnreferencedBlobsWhileAHolderIsDown) {

@@ -90,6 +90,43 @@ TEST_F(RaftFiveVoterTest, RestartBesideDownVoterAndStalledDisk) {
   expect_commit();
 }
 
+TEST_F(RaftFiveVoterTest, RestartedExcludedVoterReplacesAThirdFailedOne) {
+  exclude_servers({3, 4});
+  set_isolated({0});
+  group_.run_for(10s);
+  restart_servers({4});
+  expect_commit();
+}
+
+// Server 1 could have lost an entry that it has committed with servers 0 and 3.
+TEST_F(RaftFiveVoterTest, RestartedExcludedVoterAndRestartedActiveVoterElectNobody) {
+  exclude_servers({3, 4});
+  set_isolated({0});
+  restart_servers({1, 4});
+  for (int count = 0; count < 200; ++count) {
+    group_.run_for(group_.options.tick_interval);
+    for (const uint32_t id : {1, 2, 4}) ASSERT_FALSE(group_.get_node(id).is_leader());
+  }
+}
+
+// Server 0 could have promoted server 5, and committed with it and the two excluded voters.
+TEST_F(RaftFiveVoterTest, RestartedExcludedVoterBesideALearnerElectsNobody) {
+  exclude_servers({3, 4});
+  group_.restart_node(5);
+  set_isolated({5});
+  group_.set_placement({0, 1, 2, 4, 5}, 2);
+  group_.run_for(1s);
+  ASSERT_THAT(get_configuration(1).learners(), ElementsAre(5));
+  set_isolated({0});
+  group_.restart_node(4);
+  set_isolated({4}, false);
+  group_.set_placement({0, 1, 2, 4, 5}, 2);
+  for (int count = 0; count < 200; ++count) {
+    group_.run_for(group_.options.tick_interval);
+    for (const uint32_t id : {1, 2, 4}) ASSERT_FALSE(group_.get_node(id).is_leader());
+  }
+}
+
 TEST_F(RaftFiveVoterTest, StalledCommitIsReported) {
   for (const uint32_t id : {2, 3, 4}) group_.members[id].is_disk_stalled = true;
   group_.propose(0, "command");
@@ -141,6 +178,34 @@ TEST_F(RaftFiveVoterTest, TwoEmptyDisksAwaitTheExcludedVoter) {
   restart_servers({2, 3});
   group_.run_for(3s);
   for (const uint32_t id : {2, 3}) EXPECT_FALSE(group_.get_node(id).is_confirmed());
+}
+
+TEST_F(RaftFiveVoterTest, EmptyAndOldDiskAwaitTheExcludedVoter) {
+  exclude_servers({3});
+  const RaftNode::DurableState old_disk = group_.members[2].disk;
+  set_isolated({1, 4});
+  set_isolated({3}, false);
+  const uint32_t leader = expect_commit();
+  const LogIndex index = group_.get_last_index(leader);
+  const LogPosition position = group_.get_node(leader).get_log().get_position(index);
+  set_isolated({3});
+  group_.members[0].disk = {};
+  group_.members[2].disk = old_disk;
+  restart_servers({0, 1, 2, 4});
+  group_.run_for(5s);
+  for (const uint32_t id : {0, 1, 2, 4}) EXPECT_FALSE(group_.get_node(id).is_leader());
+  restart_servers({3});
+  EXPECT_TRUE(group_.get_node(expect_commit()).get_log().contains(position));
+}
+
+TEST_F(RaftFiveVoterTest, LeaderRestartsBesideExcludedVoterAndEmptiedDisk) {
+  exclude_servers({4});
+  group_.members[3].disk = {};
+  group_.members[3].is_disk_stalled = true;
+  restart_servers({3});
+  group_.run_for(1s);
+  restart_servers({0});
+  expect_commit();
 }
 
 TEST_F(RaftFiveVoterTest, OverrideContinuesWithPassiveVoters) {

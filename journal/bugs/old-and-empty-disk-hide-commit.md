@@ -1,0 +1,25 @@
+# An empty and an old disk hide writes that an excluded voter has
+
+Status: fixed
+
+**Found by** a tester model.
+
+**Symptom.** Server 3 of five is excluded, and an image of server 2 is taken. Servers 1 and 4 fail, 3 returns, and 0, 2 and 3 commit 40 files. After a power loss, 0 is empty, 2 is the image,
+and 3 starts last. The files are lost. Two damaged disks exceed the [assumptions](../../docs/guarantees.md#assumptions), but the rule before passive voters waited for server 3.
+
+**Cause.** Nobody awaits an excluded voter, and `has_two_lost_logs` cannot count the old disk.
+
+**Fix.** With exactly one excluded voter, a replica that sees an empty voter also awaits the excluded one, unless an answer mentions a leader. The two other voters cannot have elected one by themselves.
+
+| Other option | Result |
+|---|---|
+| End an exclusion only by three voters that are not excluded | The same three servers commit the files while the exclusion lasts |
+| Await the excluded voter beside every rebuild | Restores [the blocked restart](restart-beside-rebuild-blocks.md) |
+| Do the same beside two excluded voters | The third one could never replace its disk, since its group has no leader meanwhile |
+
+**Cost.** If one server is down and another loses its disk in a power loss of all, the shard waits for the first or for `hlfs cluster recover`, as it did before passive voters.
+
+**Not covered.** An old disk beside an empty one remains outside the assumptions. It can still lose writes beside two excluded voters, as in 0.3.0, or if it returns while the emptied one is catching up.
+A voter that then returns with contradicting committed entries logs an error and quarantines its rows.
+
+**Test.** `RaftFiveVoterTest.EmptyAndOldDiskAwaitTheExcludedVoter`.

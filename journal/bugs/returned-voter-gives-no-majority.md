@@ -1,0 +1,21 @@
+# Three of five voters are up, and the shard does not serve
+
+Status: fixed
+
+**Found by** a tester model.
+
+**Symptom.** Servers 0, 1 and 2 of five are stopped 10 s apart, and 0 starts again. All writes fail until another server returns.
+
+**Cause.** Server 2 cannot be excluded, so the restarted voter awaits its answer, and a quorum with an unconfirmed voter needed four members.
+
+**Fix.** With two [excluded voters](../passive-voters.md), every quorum contains two of the three active ones. Two confirmed active voters therefore intersect every other quorum
+on an intact disk, and decide each election and commit by themselves. The excluded voter only adds the third copy, so it counts although it is unconfirmed. An empty disk still does not count.
+
+The argument must also hold for the neighboring configurations. A voter is passive before and after its exclusion, so they have the same active voters, unless
+one promotes a learner or the latest has removed a voter. `has_fixed_active_voters` requires that neither is possible.
+
+**Not covered.** While the group has a learner, the missing voter may have promoted it, and committed with it and the two excluded voters. Only the restarted disk would know.
+Requiring three of four active voters in a swap would close that, but lets two failures block a swap that tolerates them now. The group therefore waits for a fourth voter.
+So it does if an active voter has restarted too, whose disk may be the old one.
+
+**Test.** `RaftFiveVoterTest.RestartedExcludedVoterReplacesAThirdFailedOne`; the two tests after it cover the limits.
