@@ -38,15 +38,17 @@ void reply_with_holders(const Shard& shard, Request& request, FileId directory_i
 }
 
 // Whether the client will repeat its request with the changes of further holders.
-bool lacks_entry_changes(Batch& rows, const proto::GetAttributes& message) {
+bool lacks_entry_changes(const Shard& shard, Batch& rows, const proto::GetAttributes& message) {
   bool is_lacking = false;
   if (!message.options().requests_holders()) return false;
-  rows.scan_prefix(make_file_key(FileId{message.file_id()}, FileRow::kGrant), [&](std::string_view key,
-                                                                                  std::string_view) {
-    const auto& changes = message.entry_changes();
-    is_lacking = std::ranges::find(changes, parse_grant_key(key).value, &proto::EntryChange::shard) == changes.end();
-    return !is_lacking;
-  });
+  rows.scan_prefix(
+      make_file_key(FileId{message.file_id()}, FileRow::kGrant), [&](std::string_view key, std::string_view) {
+        const auto& changes = message.entry_changes();
+        const ShardId holder = parse_grant_key(key);
+        is_lacking =
+            holder != shard.id && std::ranges::find(changes, holder.value, &proto::EntryChange::shard) == changes.end();
+        return !is_lacking;
+      });
   return is_lacking;
 }
 
@@ -147,7 +149,7 @@ Task<Status> handle_get_attributes(NamespaceShard& shard, Request& request) {
   }
   if (!inode) co_return make_missing_inode_error(shard, request.rows, file_id);
   // Each merge advances the time, so two partial ones would give a time that no change and no snapshot has.
-  if (inode->is_directory() && !lacks_entry_changes(request.rows, message) &&
+  if (inode->is_directory() && !lacks_entry_changes(shard, request.rows, message) &&
       merge_entry_changes(*inode, message.entry_changes())) {
     HLFS_CO_TRY_ASSIGN(inode, co_await wait_for_writable_inode(shard, request.rows, file_id));
     count_event<"inode.entry_changes_merged">();
