@@ -45,6 +45,9 @@ using Operation = proto::ShardRequest::OperationCase;
 // Each replica measures its free space once per tick.
 constexpr Duration kSpaceMeasurementDelay = 2 * RaftOptions().tick_interval;
 
+// A removal that waited longer would expire with its client's leases. The client reduces its concurrency instead.
+constexpr Duration kRemovalAdmissionTimeout = 500ms;
+
 bool is_foreground_request(const Request& request) {
   return request.call.get_role() < Role::kServer && !request.message.has_get_report() && !request.message.has_ping() &&
          !request.message.has_poll_orphans() && !request.message.has_renew_leases() &&
@@ -193,8 +196,11 @@ class ShardService::Implementation {
     Request request(shard_, std::move(message), std::move(call));
     RebalanceLimits& limits = rebalancer_.get_limits();
     const bool is_bulk = request.message.remove().is_bulk();
-    ScopeGuard admission;
-    if (is_bulk) admission = co_await limits.admit_removal();
+    std::optional<ScopeGuard> admission;
+    if (is_bulk) {
+      admission = co_await run_with_timeout(shard_.runtime, kRemovalAdmissionTimeout, limits.admit_removal());
+      if (!admission) count_event<"removal.admission_timed_out">();
+    }
     const bool is_measured = !is_bulk && is_metadata_mutation(request.message, request.call, shard_.options);
     const Instant start_time = shard_.runtime.get_time();
     const LogIndex arrival_index = shard_.leadership.get_next_index();
@@ -225,7 +231,7 @@ class ShardService::Implementation {
     request.reply.set_may_be_outdated(proof == TermProof::kNone && may_be_outdated(request));
     request.reply.set_term(shard_.leadership.get_term());
     const Duration latency = shard_.runtime.get_time() - start_time;
-    admission = {};
+    admission.reset();
     if (rpc_.is_overloaded()) limits.scheduler.record_overload();
     if (is_measured) limits.record_mutation(latency);
     if (is_foreground_request(request)) limits.record_request(start_time + latency);
