@@ -45,10 +45,11 @@ Result<std::shared_ptr<const EntrySnapshots::Snapshot>> EntrySnapshots::take_sna
   const size_t byte_count = copy_entries(rows, directory_id).get_memory_bytes();
   if (const auto found = unchanged_snapshots_.find(directory_id); found != unchanged_snapshots_.end())
     return found->second.lock();
-  // A large copy makes the store write its buffer, so the retry needs a small one. Half of the budget is kept for
-  // those, and slow clients then block no other listing.
+  // A refusal makes the store write its buffer, so the retry needs a small copy or none. Half of the budget is kept for
+  // small ones, and slow clients then block no other listing.
   if (memory_bytes_ + byte_count > budget_bytes_ / (byte_count > kSmallRangeSnapshotBytes ? 2 : 1)) {
     count_event<"listing.memory_budget_exceeded">();
+    store_.request_write_out();
     return make_error(ErrorCode::kOverloaded, "the open listings of a shard hold {} bytes", memory_bytes_);
   }
   auto snapshot = std::make_shared<Snapshot>(*this, directory_id, byte_count);

@@ -75,6 +75,7 @@ class ShardStore {
   // Measures the processor time of all batches so far: the bytes of the rows that they have read or written, and a
   // constant for each row.
   uint64_t get_work_bytes() const { return work_bytes_; }
+  void request_write_out() const { leadership_.get_rows().request_write_out(); }
 
  private:
   friend class Batch;

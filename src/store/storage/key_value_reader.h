@@ -40,6 +40,8 @@ class KeyValueReader {
   virtual RangeView create_range_snapshot(std::string_view /*begin*/, std::string_view /*end*/) const {
     return {create_snapshot()};
   }
+  // Makes later range snapshots need no memory for the rows that have been applied until now.
+  virtual void request_write_out() const {}
 };
 
 }  // namespace hlfs

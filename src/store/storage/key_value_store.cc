@@ -75,11 +75,14 @@ class BufferedStore final : public KeyValueStore {
   RangeView create_range_snapshot(std::string_view begin, std::string_view end) const override {
     RowLayers layers = layers_.copy_range(begin, end);
     const size_t memory_bytes = layers.active_buffer.get_memory_bytes();
-    if (memory_bytes > kSmallRangeSnapshotBytes && !layers_.active_buffer.empty()) {
-      is_write_out_requested_ = true;
-      work_available_.notify_all();
-    }
+    if (memory_bytes > kSmallRangeSnapshotBytes) request_write_out();
     return {std::make_unique<StoreSnapshot>(generation_, generation_->get_database(), std::move(layers)), memory_bytes};
+  }
+
+  void request_write_out() const override {
+    if (layers_.active_buffer.empty()) return;
+    is_write_out_requested_ = true;
+    work_available_.notify_all();
   }
 
   void apply(std::span<const RowChange> changes, LogIndex applied_index) override {

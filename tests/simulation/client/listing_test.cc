@@ -88,6 +88,17 @@ TEST_F(ListingMemoryTest, ListingsBeyondTheBudgetWaitForTheStoreAndKeepTheirSnap
   }
 }
 
+TEST_F(ListingMemoryTest, ManySmallSnapshotsBlockNoListing) {
+  std::vector<std::unique_ptr<DirectoryListing>> listings;
+  for (size_t index = 0; count_new_events("listing.memory_budget_exceeded") == 0; ++index) {
+    ASSERT_LT(index, 200);
+    ASSERT_OK(run_task(first_.create_file(fmt::format("/{:0>250}", index))));
+    const Instant start_time = simulator_.get_time();
+    ASSERT_OK_AND_ASSIGN(listings.emplace_back(), run_task(second_.get_client().open_listing(kRootId)));
+    EXPECT_LT(simulator_.get_time() - start_time, 2s);
+  }
+}
+
 TEST_F(ListingTest, ListingOfUnchangedDirectorySurvivesLeaderChange) {
   ASSERT_OK_AND_ASSIGN(const auto listing, run_task(first_.get_client().open_listing(directory_id_)));
   cluster_.get_server(1).crash();
