@@ -12,3 +12,6 @@ Status: fixed
 - **Cost:** A marked repetition that the kernel has not denied gets `ESTALE`, without an effect, if the source is replaced once more. A call without a refusal pays one lookup in a hash table per `GETATTR`.
 - **Limit, not reproduced:** The refusal stays unmarked if the repetition is killed, or denied by a security module or because user 0 lacks a capability.
 - **Test:** `test_mount_refused_calls.py::test_link_of_a_deleted_file_fails_after_a_denied_link`.
+
+A tester model measured the fix's cost. Beside a client that replaces the source without a pause, in a directory with mode 0775 of a supplementary group, 562 of 582 links got `ESTALE` instead of none.
+With 20 ms between the replacements it was 1 of 416. The mount does not know the groups of thread id 0, and all such callers share that id. The fix stays, because a link of the wrong file is worse than a refusal.

@@ -11,4 +11,5 @@ Status: fixed, apart from one case without a reproduction
   That rule alone failed on real processes: the home's clock jumps to the file's change time, and the retry's change then seems recent. So every unknown change counts while that clock leads the wall time by over 5 s.
 - **Remains.** A job that resumes after that lead has ended can still overwrite a change whose time is in the 12 s before its write. Counting every unknown change as later would cover that, but would fail the overlapping writers of a file after each outage of 10 s.
 - **Cost.** For about 2 s after a step of an hour or more, a write can get `EIO` if another client has just written the same bytes.
+  While the home's clock leads, which by the code lasts 8 times a smaller step, so can a write that an outage delays by 10 s: a third tester model got it for 8 of 8 library files.
 - **Tests.** `WriteFenceTest.RetryKeepsItsOutputInAFileThatWasOpenDuringAStepBack`, `WriteDuringAStepBackReplacesAnEarlierChangeOrFails` and `EarlierRestartFenceTest`.
