@@ -10,11 +10,12 @@ Status: open
 - **Refusal:** a write that starts where one through io_uring has started fails with `EOPNOTSUPP`, unless it is a traceable `pwrite`. The mount
   starts a new set of those offsets after 65,536. If it may not trace the caller, it recognizes io_uring by the thread's name. It assumes
   io_uring with `O_NONBLOCK`, and outside its PID namespace.
-- **Partial fix:** an open with `O_DIRECT` gets no `direct_io`. The kernel bypasses the page cache by itself then, and `generic_file_direct_write` advances the position.
-  If `fcntl` clears `O_DIRECT` later, that descriptor appends through the page cache, as one with `O_RDWR` does. The speed was not measured.
-- **Remainder:** after an open without `O_DIRECT`, the position is too low, and the write there fails.
+- **Remainder:** the position is too low, and the write there fails.
 - **Withdrawn refusal** (`f54cc88`): failing the first write too. The request does not tell whether io_uring uses the position, so valid writes at explicit offsets failed.
 - **Tests:** `test_mount_asynchronous_writes.py`; `test_mount_write_completion.py::test_io_uring_advances_the_position_after_o_append_is_cleared`
-  is an expected failure, and `test_direct_io_uring_advances_the_position_after_o_append_is_cleared` shows the partial fix.
+  is an expected failure.
 - **Cost:** on such a descriptor, those callers cannot repeat an offset on purpose. That includes each program outside the mount's PID
   namespace, so the mount refuses nothing where the kernel is not affected.
+
+**Undone.** Omitting `direct_io` for an `O_APPEND` open with `O_DIRECT` advanced the position. But a descriptor can then clear `O_DIRECT` and append through the page cache:
+a tester model got torn records or wrong bytes from container appenders on two mounts in 22 of 50 rounds, and none without the change.

@@ -27,10 +27,7 @@ bool is_for_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
 // The page cache divides an append at page boundaries. Other descriptors must use it: without it, io_uring does not
 // advance the position, and a read into a mapping is lost if the mapped file's pages are dropped meanwhile.
-// With O_DIRECT, the kernel bypasses it without `direct_io`, and generic_file_direct_write advances the position.
-bool should_bypass_page_cache(int flags) {
-  return (flags & (O_ACCMODE | O_APPEND | O_DIRECT)) == (O_WRONLY | O_APPEND);
-}
+bool should_bypass_page_cache(int flags) { return (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND); }
 
 // The kernel drops the pages after it has received the reply to the open. Until then, another open must drop them too.
 void confirm_page_cache(FileHandle& handle) {

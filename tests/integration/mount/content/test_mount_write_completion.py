@@ -151,7 +151,7 @@ def transfer_with_io_uring(opcode, descriptor, buffer, offset=-1, flags=0):
 
 def write_twice_with_io_uring(path, flags):
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | flags), "wb") as file:
-        fcntl.fcntl(file, fcntl.F_SETFL, flags & ~os.O_APPEND)
+        fcntl.fcntl(file, fcntl.F_SETFL, 0)
         return [transfer_with_io_uring(IORING_OP_WRITE, file.fileno(), ctypes.create_string_buffer(data, 3))
                 for data in (b"aaa", b"bbb")]
 
@@ -162,11 +162,6 @@ def test_io_uring_advances_the_position(directories):
     with open(os.open(directories[1] / "file", os.O_RDWR | os.O_APPEND)) as file:
         for expected in (b"aaa", b"bbb"):
             assert (transfer_with_io_uring(IORING_OP_READ, file.fileno(), buffer), buffer.raw) == (3, expected)
-
-
-def test_direct_io_uring_advances_the_position_after_o_append_is_cleared(directories):
-    assert write_twice_with_io_uring(directories[0] / "file", os.O_APPEND | os.O_DIRECT) == [3, 3]
-    assert (directories[1] / "file").read_bytes() == b"aaabbb"
 
 
 def test_io_uring_advances_the_position_after_o_append_is_cleared(directories):
