@@ -217,7 +217,19 @@ TEST_F(SnapshotTest, FailsWithoutATraceWhileAShardIsUnavailable) {
   EXPECT_OK(create("blocked"));
 }
 
-TEST_F(SnapshotTest, SavesRowsThatExceedALogEntry) {
+// The simulation's small batches would divide a deletion before its saved rows exceed a log entry.
+class LargeBatchSnapshotTest : public SnapshotTest {
+ protected:
+  LargeBatchSnapshotTest() : SnapshotTest(make_options()) {}
+
+  static SimulatedClusterOptions make_options() {
+    SimulatedClusterOptions options;
+    options.server.shard.batch_row_count = ShardOptions().batch_row_count;
+    return options;
+  }
+};
+
+TEST_F(LargeBatchSnapshotTest, SavesRowsThatExceedALogEntry) {
   Client& client = live_.get_client();
   const FileId file_id = get_file_id(cluster_.run_task(live_.create_file("/file")).value());
   const std::string value(64 << 10, 'v');

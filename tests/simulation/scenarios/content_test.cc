@@ -247,17 +247,18 @@ TEST_P(MigrationScenario, FullDestinationBlocksOnlyItsMovesUntilSpaceReturns) {
   EXPECT_EQ(expect_success(make_read(file_id, 0, 1 << 20)).length(), 1 << 20);
   expect_success(make_unlink(deleted_name));
   RebalanceStatus status;
-  // The first attempt of a move that has begun late may still be running.
+  const auto names_full_disk = testing::Contains(testing::ContainsRegex("full|space"));
+  // The first attempt of a move that has begun late may still be running, and a full leader may be handing over.
   for (const Instant deadline = simulator_.get_time() + (is_forced() ? 0s : kPeerTimeout);; simulator_.run_for(100ms)) {
     ASSERT_OK_AND_ASSIGN(status, cluster_.run_task(cluster_.get_admin().get_rebalance_status()));
-    if (!status.blocked_reasons.empty() || simulator_.get_time() >= deadline) break;
+    if (testing::Value(status.blocked_reasons, names_full_disk) || simulator_.get_time() >= deadline) break;
   }
   if (is_step_one_of({"handoff.switched", "handoff.released", "handoff.committed", "move.selected"})) {
     EXPECT_NE(locate_file(name).home, kNewShard);
   }
   if (locate_file(name).home != kNewShard) {
     EXPECT_NE(status.state, "idle");
-    EXPECT_THAT(status.blocked_reasons, testing::Contains(testing::ContainsRegex("full|space")));
+    EXPECT_THAT(status.blocked_reasons, names_full_disk);
   }
 
   DriveOptions& destination_drive = cluster_.get_server(kNewShard).get_drive().get_options();
