@@ -9,6 +9,7 @@ import pytest
 from known_issues import expect_failure
 from mount_support import MIB, requires_fuse
 from test_mount_isolation import mount_in_pid_namespace
+from test_mount_large_writes import BLOCK_BYTES, observe_sizes
 
 pytestmark = requires_fuse
 
@@ -58,6 +59,12 @@ def test_rwf_append_keeps_the_append_of_another_mount(paths):
         os.pwritev(file.fileno(), [b"second"], 0, os.RWF_APPEND)
     with expect_failure("unreadable-append"):
         assert paths[1].read_bytes() == b"firstsecond"
+
+
+def test_write_of_one_block_has_no_intermediate_size(paths, directories):
+    sizes = observe_sizes(paths[0].parent, directories[1])
+    with expect_failure("mount-write-is-divided", is_intermittent=True):
+        assert sizes - {0} == {BLOCK_BYTES}
 
 
 @pytest.mark.parametrize("mode", ["wb", "ab"])

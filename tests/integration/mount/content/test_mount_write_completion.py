@@ -212,7 +212,6 @@ def test_killed_process_with_a_dirty_mapping_ends_in_an_outage(start_cluster):
         assert status == -signal.SIGKILL
 
 
-@pytest.mark.native_only
 def read_first_byte_after_later_write(directories, initial_size):
     offset = 8 << 20
     with open(directories[0] / "file", "wb") as writer, open(directories[1] / "file", "rb") as reader:
@@ -223,10 +222,12 @@ def read_first_byte_after_later_write(directories, initial_size):
         return os.pread(reader.fileno(), 1, 0)
 
 
+@pytest.mark.native_only
 def test_reader_that_sees_a_write_sees_the_earlier_one_before_a_gap(directories):
     assert read_first_byte_after_later_write(directories, 0) == b"1"
 
 
+@pytest.mark.native_only
 def test_reader_that_sees_a_write_sees_the_earlier_one_within_the_size(directories):
     first_byte = read_first_byte_after_later_write(directories, 1)
     with expect_failure("later-write-is-visible-first", is_intermittent=True):
