@@ -6,5 +6,6 @@ Status: fixed
 - **Symptom.** The export of a snapshot had an `mtime` 1 ns below that of the unchanged live directory.
 - **Cause,** from the code. A client that does not know all holders sends two requests for a `stat`. The home merged the changes of each, and every merge advances the time. A snapshot merges all at once.
 - **Fix.** The home merges nothing for a request that lacks a holder, because its repetition follows.
+  Its reply then lists the home as a holder too: the repetition can reach a new home, which would lack the former one's change (seed 405 of the campaign, whose move commits during that `stat`).
 - **Limit.** A handoff or widening still merges the changes of only some holders.
 - **Test.** `DirectoryTimesScenario.FirstStatOfAClientHasTheTimeOfTheLatestChange`.

@@ -28,15 +28,6 @@ void reply_with_name(NamespaceShard& shard, Request& request, FileId directory_i
   shard.leases.add_observer(directory_id, request.message.client_id(), request.call.get_channel());
 }
 
-// A GetAttributes has merged the home's own change.
-void reply_with_holders(const Shard& shard, Request& request, FileId directory_id) {
-  request.rows.scan_prefix(make_file_key(directory_id, FileRow::kGrant), [&](std::string_view key, std::string_view) {
-    const ShardId holder = parse_grant_key(key);
-    if (holder != shard.id || request.message.has_lookup()) request.reply.mutable_lookup()->add_holders(holder);
-    return true;
-  });
-}
-
 // Whether the client will repeat its request with the changes of further holders.
 bool lacks_entry_changes(const Shard& shard, Batch& rows, const proto::GetAttributes& message) {
   bool is_lacking = false;
@@ -50,6 +41,17 @@ bool lacks_entry_changes(const Shard& shard, Batch& rows, const proto::GetAttrib
         return !is_lacking;
       });
   return is_lacking;
+}
+
+// A complete GetAttributes has merged the home's own change. The repetition of another may reach a new home.
+void reply_with_holders(const Shard& shard, Request& request, FileId directory_id) {
+  const bool lists_home =
+      request.message.has_lookup() || lacks_entry_changes(shard, request.rows, request.message.get_attributes());
+  request.rows.scan_prefix(make_file_key(directory_id, FileRow::kGrant), [&](std::string_view key, std::string_view) {
+    const ShardId holder = parse_grant_key(key);
+    if (holder != shard.id || lists_home) request.reply.mutable_lookup()->add_holders(holder);
+    return true;
+  });
 }
 
 void reply_with_inode(NamespaceShard& shard, Request& request, Inode& inode, const proto::ReadOptions& options) {
