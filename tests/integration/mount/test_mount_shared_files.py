@@ -61,3 +61,5 @@ def test_slow_mount_delays_no_link_of_a_shared_reference(mounted_cluster, direct
                                "link_count.overtaking_waited")
     # Only a machine that is slow without the pause too excuses a long duration.
     assert max(durations) < max(0.5, 4 * max(control_durations))
+    assert max(durations) < 0.5 or not list_new_events("link_count.reservation_waited", "lease.waited_out",
+                                                       "delegation.recalled")
