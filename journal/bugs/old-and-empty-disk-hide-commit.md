@@ -1,6 +1,6 @@
 # An empty and an old disk hide writes that an excluded voter has
 
-Status: fixed
+Status: fixed in part
 
 **Found by** a tester model.
 
@@ -11,6 +11,8 @@ and 3 starts last. The files are lost. Two damaged disks exceed the [assumptions
 
 **Fix.** With exactly one excluded voter, a replica that sees an empty voter also awaits the excluded one, unless an answer mentions a leader. The two other voters cannot have elected one by themselves.
 
+A second tester model still lost all 40 files when the empty voter heard the excluded one first, was confirmed, and stopped reporting that it is empty. A voter without a log entry now counts too.
+
 | Other option | Result |
 |---|---|
 | End an exclusion only by three voters that are not excluded | The same three servers commit the files while the exclusion lasts |
@@ -20,6 +22,7 @@ and 3 starts last. The files are lost. Two damaged disks exceed the [assumptions
 **Cost.** If one server is down and another loses its disk in a power loss of all, the shard waits for the first or for `hlfs cluster recover`, as it did before passive voters.
 
 **Not covered.** An old disk beside an empty one remains outside the assumptions. It can still lose writes beside two excluded voters, as in 0.3.0, or if it returns while the emptied one is catching up.
-A voter that then returns with contradicting committed entries logs an error and quarantines its rows.
+It also does if one of the two other voters is a paused leader, which answers as one although it was deposed: that tester lost 12 and 15 of 40 files, and none with 0.3.0.
+Counting only a leader whose lease is valid was not tried. A voter that then returns with contradicting committed entries logs an error and quarantines its rows.
 
 **Test.** `RaftFiveVoterTest.EmptyAndOldDiskAwaitTheExcludedVoter`.
