@@ -14,6 +14,9 @@ on an intact disk, and decide each election and commit by themselves. The exclud
 The argument must also hold for the neighboring configurations. A voter is passive before and after its exclusion, so they have the same active voters, unless
 one promotes a learner or the latest has removed a voter. `has_fixed_active_voters` requires that neither is possible.
 
+A second tester model blocked shards by starting the excluded voter within 1 s of the third failure. The leader still led, and ended that exclusion, so the voter no longer counted.
+Beside two exclusions, one now ends only after its voter is confirmed (`ExcludedVoterThatReturnsAtOnceReplacesAThirdFailedOne`).
+
 **Not covered.** While the group has a learner, the missing voter may have promoted it, and committed with it and the two excluded voters. Only the restarted disk would know.
 Requiring three of four active voters in a swap would close that, but lets two failures block a swap that tolerates them now. The group therefore waits for a fourth voter.
 So it does if an active voter has restarted too, whose disk may be the old one.

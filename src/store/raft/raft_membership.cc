@@ -211,6 +211,11 @@ std::optional<proto::Configuration> RaftNode::plan_passive_voters(Instant now) c
     const bool is_excluded = contains_id(next.excluded_voters(), voter);
     const bool needs_exclusion = !is_excluded && is_down(voter) && keeps_five_voters();
     if (is_passive(voter) && is_up(voter)) {
+      // An unconfirmed voter completes a quorum of three only while both exclusions last.
+      if (voter != self_ && get_progress(voter).status == QuorumStatus::kUnconfirmed &&
+          has_fixed_active_voters(get_configuration())) {
+        continue;
+      }
       remove_server(is_excluded ? *next.mutable_excluded_voters() : *next.mutable_passive_voters(), voter);
     } else if (needs_exclusion && is_passive(voter)) {
       count_event<"raft.passive_voter_excluded">();

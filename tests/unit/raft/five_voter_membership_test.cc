@@ -98,6 +98,14 @@ TEST_F(RaftFiveVoterTest, RestartedExcludedVoterReplacesAThirdFailedOne) {
   expect_commit();
 }
 
+TEST_F(RaftFiveVoterTest, ExcludedVoterThatReturnsAtOnceReplacesAThirdFailedOne) {
+  exclude_servers({3, 4});
+  set_isolated({1});
+  restart_servers({4});
+  group_.run_for(10s);
+  expect_commit();
+}
+
 // Server 1 could have lost an entry that it has committed with servers 0 and 3.
 TEST_F(RaftFiveVoterTest, RestartedExcludedVoterAndRestartedActiveVoterElectNobody) {
   exclude_servers({3, 4});
