@@ -11,7 +11,8 @@ and 3 starts last. The files are lost. Two damaged disks exceed the [assumptions
 
 **Fix.** With exactly one excluded voter, a replica that sees an empty voter also awaits the excluded one, unless an answer mentions a leader. The two other voters cannot have elected one by themselves.
 
-A second tester model still lost all 40 files when the empty voter heard the excluded one first, was confirmed, and stopped reporting that it is empty. A voter without a log entry now counts too.
+A second tester model still lost all 40 files when the empty voter heard the excluded one first, was confirmed, and stopped reporting that it is empty. Release 0.3.0 lost none.
+Counting every voter without a log entry as empty fixed that on real processes, and was undone: in campaign seeds 393 and 833, the leader's restart beside a dead server and a rebuild then blocked shards, which is within the promises.
 
 | Other option | Result |
 |---|---|

@@ -39,9 +39,7 @@ bool may_miss_commit(const proto::Configuration& configuration, const std::map<S
   const auto is_empty_active_voter = [&](uint32_t voter) {
     if (contains_id(configuration.excluded_voters(), voter)) return false;
     const auto report = reports.find(ServerId{voter});
-    if (voter == self) return is_self_empty;
-    // An empty voter that has heard all others is confirmed before it has a log.
-    return report != reports.end() && (report->second.is_empty() || report->second.last().index() == 0);
+    return voter == self ? is_self_empty : report != reports.end() && report->second.is_empty();
   };
   return configuration.excluded_voters_size() == 1 &&
          std::ranges::any_of(configuration.voters(), is_empty_active_voter) &&

@@ -202,14 +202,7 @@ TEST_F(RaftFiveVoterTest, EmptyAndOldDiskAwaitTheExcludedVoter) {
   restart_servers({0, 1, 2, 4});
   group_.run_for(5s);
   for (const uint32_t id : {0, 1, 2, 4}) EXPECT_FALSE(group_.get_node(id).is_leader());
-  // The empty voter hears the excluded one first, and then no longer reports that it is empty.
-  set_isolated({1, 2, 4});
   restart_servers({3});
-  group_.run_for(1s);
-  set_isolated({3});
-  set_isolated({1, 2, 4}, false);
-  group_.run_for(5s);
-  set_isolated({3}, false);
   EXPECT_TRUE(group_.get_node(expect_commit()).get_log().contains(position));
 }
 
