@@ -31,3 +31,29 @@ and the growth's windows last only 5 to 8 s.
 **Before the growth, the new build is worse in all three runs.** The median p99 is 168 ms against 15, the median p50 5.2 ms against 4.1, and the mounts use 8.3 cores against 7.4.
 The same three windows had more steal time and slower syncs than any of the old build's. The steal time comes from the host, and the unchanged load generators used more CPU too.
 The slower syncs could come from the host or from the build. This series cannot separate the two, so it neither establishes nor excludes a regression.
+
+## One `hlfs rm -r` of a million files beside another client
+
+Another fresh machine of the same kind, with one new local cluster of 5 servers per run, under `/var/tmp`. The builds alternated, the left one first.
+`hlfs bench --workload create --operations 1000000 --seconds 200 --file-size 0 --preload-size 0 --prefix /old --workers 512 --no-verify` created the files in 15 to 17 s.
+The other client ran `hlfs bench --workers 75 --rate 500`, open-loop, from 30 s before `hlfs rm -r /old`. It had no error, wrong answer or miss.
+The windows before and after the removal last 20 s each. The second one starts when the command ends, so it is no idle control: the reclamation follows the removals by 10 s.
+
+| | Before: `945ab451` | After: `44becd33` |
+|---|---|---|
+| Wait of the vCPUs for the host, s | 0.5, 21.1, 1.5 | 2.8, 2.3, 0.5 |
+| Mutation p99 before the removal, ms | 4.5, 8.4, 10.1 | 7.0, 6.1, 6.0 |
+| Mutation p99 during it, ms | 55.8, 80.9, 48.6 | 11.8, 13.6, 11.6 |
+| Ratio of the two | 12.5, 9.6, 4.8 | 1.69, 2.21, 1.96 |
+| Mutation p99 after it, ms | 17.2, 16.3, 17.9 | 8.6, 12.5, 8.3 |
+| Mutation p50 before it, ms | 1.3, 1.5, 1.4 | 1.6, 1.4, 1.6 |
+| Mutation p50 during it, ms | 11.0, 15.1, 9.7 | 2.0, 2.3, 2.0 |
+| Duration of the removal, s | 24, 30, 23 | Over 120, 80, 83 |
+
+The new build's first removal was killed at the measurement's limit of 120 s, with about 46,000 files left.
+
+**The median p99 during the removal falls from 56 ms to 12, and the removal takes 3.4 times as long** (median 83 s against 24). The ranges do not overlap in either figure.
+The aim of at most twice the p99 is met in two runs and missed in one.
+
+In all six runs, the window before the removal has a p99.9 of 76 to 113 ms, whose cause was not investigated. It begins about 10 s after the creation, so its p99 may exceed that of a settled cluster,
+and the ratios may be too low. The removal's duration without another client was not measured.
