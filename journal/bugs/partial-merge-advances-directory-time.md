@@ -9,3 +9,5 @@ Status: fixed
   Its reply then lists the home as a holder too: the repetition can reach a new home, which would lack the former one's change (seed 405 of the campaign, whose move commits during that `stat`).
 - **Limit.** A handoff or widening still merges the changes of only some holders.
 - **Test.** `DirectoryTimesScenario.FirstStatOfAClientHasTheTimeOfTheLatestChange`.
+- **Wrong guesses.** The first version also waited for the home's own change, which does not exist if the home has no entry of the directory. Then no repetition followed, and a `stat` missed changes:
+  2% of the campaign's seeds failed, and a `utime` was later overwritten in 20 of 400 directories on real servers. Seed 405 then showed that the repetition can reach a new home, so it now carries the former home's change too.

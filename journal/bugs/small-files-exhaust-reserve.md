@@ -1,5 +1,5 @@
 # A follower that small files have filled may not recover after their deletion
-Status: fixed
+Status: fixed in part
 
 A tester model filled one smaller disk with files of 16 KiB, and deleted them. The server stayed at 0 bytes.
 
@@ -28,3 +28,6 @@ expected failure, and now waits 120 s like its neighbor: the leaders reclaim the
 each leader's rows for up to 2% of the time.
 
 **Limit.** If under a quarter of a shard's rows are deleted and the rest does not fit beside them, the follower stays paused; the other members serve.
+
+**Seen again** in one run of the whole suite on an overloaded machine, so the test is still an intermittent expected failure. Two minutes after the deletion, the follower had 2 MB free,
+a flush needed 20 MB, and its compactions kept failing for lack of space. Why it had not deleted its rows is unknown.

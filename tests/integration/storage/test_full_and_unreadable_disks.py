@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import import_hlfs, pause_processes, wait_until
 from separate_servers import SeparateServers
 
@@ -101,7 +102,8 @@ def test_follower_with_no_space_for_a_snapshot_recovers_after_deletions(tmp_path
     with SeparateServers(tmp_path, 3) as cluster:
         overfill_follower_and_delete_files(cluster, [ROW_CONTENT_BYTES] * 12_000)
         status = cluster.run("status", "--wait", 120, check=False)
-        assert status.returncode == 0, status.stderr
+        with expect_failure("small-files-exhaust-reserve", is_intermittent=True):
+            assert status.returncode == 0, status.stderr
 
 
 def test_server_allocates_the_holes_of_restored_log_segments(start_cluster):

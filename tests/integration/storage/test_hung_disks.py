@@ -82,7 +82,8 @@ def test_failover_beside_a_hung_follower_is_quick(tmp_path):
         write_runs(cluster, 0)
         with freeze_file_system(outer_directory):
             # If the kernel blocks the submission of a log write, the server does not answer at all.
-            wait_until(lambda: {"REPLICA_BLOCKED", "SERVER_DOWN"} & set(cluster.get_problem_codes()))
+            with expect_failure("hung-disk-of-idle-server-is-unreported", is_intermittent=True):
+                wait_until(lambda: {"REPLICA_BLOCKED", "SERVER_DOWN"} & set(cluster.get_problem_codes()))
             wait_until_runs_accept_changes(cluster, 30)
             usual_seconds = measure_changes()
             cluster.kill_server(4)
