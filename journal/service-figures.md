@@ -32,6 +32,24 @@ and the growth's windows last only 5 to 8 s.
 The same three windows had more steal time and slower syncs than any of the old build's. The steal time comes from the host, and the unchanged load generators used more CPU too.
 The slower syncs could come from the host or from the build. This series cannot separate the two, so it neither establishes nor excludes a regression.
 
+### A second series
+
+The same command on another fresh machine, with the final commit of those fixes and the new build first. No run had an error or a wrong answer.
+
+| | Before: `945ab451` | After: `c18cd3ad` |
+|---|---|---|
+| Mutation p50 before the growth, ms | 4.0, 6.0, 4.9 | 4.2, 5.9, 3.7 |
+| Mutation p99 before it, ms | 14, 406, 64 | 37, 44, 12 |
+| p99 of a sync then, ms | 3.2, 13.0, 11.5 | 14.9, 7.7, 2.5 |
+| Steal time then, % | 0.30, 1.53, 0.05 | 0.03, 5.31, 0.03 |
+| Mutation p50 in the growth, ms | 15.9, 10.5, 12.9 | 7.9, 20.5, 9.7 |
+| Mutation p99 in the growth, ms | 199, 61, 92 | 40, 118, 65 |
+| Moved files per new server, MB/s | 36, 41, 56 | 49, 27, 43 |
+| Cores of the servers before the growth | 6.1, 6.2, 5.3 | 5.1, 6.8, 5.3 |
+| Cores of the mounts before it | 7.2, 8.0, 6.6 | 6.2, 9.2, 6.4 |
+
+The slowdown of the first series did not repeat. The ranges overlap in every figure, so this series shows neither a gain nor a cost.
+
 ## One `hlfs rm -r` of a million files beside another client
 
 Another fresh machine of the same kind, with one new local cluster of 5 servers per run, under `/var/tmp`. The builds alternated, the left one first.

@@ -71,6 +71,21 @@ TEST_F(MetadataMemberTest, SubstituteKeepsCopiesAcrossRestartUntilHolderHasThem)
   move_group({0, 1, 2, 3, 4});
 }
 
+TEST_F(MetadataMemberTest, SubstituteKeepsCopiesIfHolderFailsDuringSlowVerification) {
+  cluster_.crash_server(2);
+  add_blobs(20);
+  cluster_.get_server(1).drive.get_options().background_latency = 1s;
+  cluster_.start_server(2);
+  while (count_files()[2] < blobs_.size()) simulator_.run_for(10ms);
+  simulator_.run_for(5s);
+  cluster_.crash_server(2);
+  simulator_.run_for(1min);
+  EXPECT_THAT(count_files(), ElementsAre(20, 20, 20, 20, 0, 0));
+  cluster_.start_server(2);
+  simulator_.run_for(5min);
+  EXPECT_THAT(count_files(), ElementsAre(20, 20, 20, 0, 0, 0));
+}
+
 TEST_F(MetadataMemberTest, ScrubRepairsTheCopyOfASubstitute) {
   cluster_.crash_server(2);
   add_blobs(1);
