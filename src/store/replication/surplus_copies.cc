@@ -11,9 +11,8 @@ namespace {
 
 using Response = proto::CheckCopiesResponse;
 
-constexpr size_t kBlobsPerBatch = 32;
 // Limits the time between the verification of a copy and the deletion that relies on it.
-constexpr Duration kVerificationLifetime = 4s;
+constexpr size_t kBlobsPerBatch = 32;
 constexpr Duration kMinimumRetryDelay = 500ms;
 constexpr Duration kMaximumRetryDelay = 1min;
 constexpr int kRetryIdleFactor = 4;
@@ -108,28 +107,31 @@ Task<std::vector<proto::BlobId>> SurplusCopyRemover::select_surplus(std::vector<
 Task<Result<size_t>> SurplusCopyRemover::remove_files(std::vector<proto::BlobId> ids) {
   const uint64_t version = placement_.version;
   size_t kept_count = ids.size();
-  size_t batch_limit = kBlobsPerBatch;
   for (auto next = ids.begin(); next != ids.end();) {
-    const auto first = std::exchange(next, next + std::min<ptrdiff_t>(batch_limit, ids.end() - next));
+    const auto first = std::exchange(next, next + std::min<ptrdiff_t>(kBlobsPerBatch, ids.end() - next));
+    std::vector<proto::BlobId> batch(first, next);
     HLFS_CO_TRY(check_placement(version));
     // The first pass spares the other holders their reads while one of them lacks the blob.
-    std::vector<proto::BlobId> batch = co_await select_surplus({first, next}, /*verifies_content=*/false);
-    HLFS_CO_TRY(check_placement(version));
-    // A single blob has no shorter verification.
-    const Instant expiry_time = batch.size() > 1 ? context_.runtime.get_time() + kVerificationLifetime : Instant::max();
-    batch = co_await select_surplus(std::move(batch), /*verifies_content=*/true);
-    const bool is_paced = !context_.disks.is_full(kBlobsPerBatch * BlobStore::kMaximumBytes);
-    auto id = batch.begin();
-    for (; id != batch.end() && context_.runtime.get_time() < expiry_time; ++id, --kept_count) {
-      // The removal starts without a suspension after this check, and precedes each later operation on its blob.
+    for (const bool verifies_content : {false, true}) {
+      batch = co_await select_surplus(std::move(batch), verifies_content);
       HLFS_CO_TRY(check_placement(version));
-      // A later sweep finds a file whose removal fails.
-      if (co_await (is_paced ? store_.remove_blob_paced(*id) : store_.remove_blob(*id)))
-        count_event<"replication.surplus_copy_removed">();
     }
-    // The blobs whose verification has expired get another one, in smaller batches.
-    batch_limit = id == batch.end() ? std::min(batch_limit + 1, kBlobsPerBatch) : std::max<size_t>(batch_limit / 2, 1);
-    next = std::copy_backward(id, batch.end(), next);
+    // A holder may have failed during the others' reads, or during a repair, which takes a blob out of the batch.
+    for (size_t previous_count = 0; std::exchange(previous_count, batch.size()) != batch.size();) {
+      batch = co_await select_surplus(std::move(batch), /*verifies_content=*/false);
+      HLFS_CO_TRY(check_placement(version));
+    }
+    // The removals start without a suspension after that check, and precede each later operation on their blobs.
+    const bool is_paced = !context_.disks.is_full(kBlobsPerBatch * BlobStore::kMaximumBytes);
+    std::vector<Task<Status>> removals;
+    removals.reserve(batch.size());
+    for (const proto::BlobId& id : batch)
+      removals.push_back(is_paced ? store_.remove_blob_paced(id) : store_.remove_blob(id));
+    // A later sweep finds a file whose removal fails.
+    for (const Status& status : co_await wait_for_all(std::move(removals))) {
+      if (status) count_event<"replication.surplus_copy_removed">();
+    }
+    kept_count -= batch.size();
   }
   co_return kept_count;
 }

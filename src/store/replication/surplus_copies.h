@@ -2,9 +2,9 @@
 // else deletes the file of a referenced blob. CopyVerifier is the other side.
 //
 // Invariant: a file is deleted only after each blob holder of the placement has verified its own copy, or has reported
-// the blob as unreferenced, and only if those answers are recent and that placement is still the local one. A server
-// answers only while its placement makes it a holder. So it deletes by a later round of verifications, and the holders
-// of the last round keep theirs.
+// the blob as unreferenced, only directly after each has confirmed that answer, and only if that placement is still the
+// local one. A server answers only while its placement makes it a holder. So it deletes by a later round of
+// verifications, and the holders of the last round keep theirs.
 #pragma once
 
 #include <functional>
