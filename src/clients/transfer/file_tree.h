@@ -135,7 +135,7 @@ class FileTree {
   // If the group cannot be set, these two restrict the mode for the actual group.
   virtual Status set_directory_metadata(const TreeDirectory& directory, const FileMetadata& metadata) = 0;
   // This and the next three fail with kUnexpectedFile rather than change another file than the given one. The check is
-  // atomic in the cluster. Linux has no such calls, so for a local file it directly precedes the change.
+  // atomic in the cluster. For a local file it directly precedes the change, and also follows the rename of a symlink.
   virtual Status set_file_metadata(const TargetPath& target, const FileIdentity& regular_file,
                                    const FileMetadata& metadata) = 0;
   virtual Status link(const TargetPath& source, const FileIdentity& identity, const TargetPath& target) = 0;

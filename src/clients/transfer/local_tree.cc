@@ -247,6 +247,14 @@ Result<FileDescriptor> open_target_directory(const TreeDirectory& directory, int
   return descriptor;
 }
 
+Status check_replacement(const TreeEntry& replaced, const Replacement& replacement) {
+  if (replacement.kind == Replacement::Kind::kNoFile) return make_error(ErrorCode::kExists);
+  if (replacement.kind == Replacement::Kind::kNoRegularFile) {
+    return is_regular_file(replaced.attributes) ? make_symlink_replacement_error() : Status();
+  }
+  return replaced.get_identity() == replacement.identity ? Status() : make_replaced_target_error();
+}
+
 // The first two arguments of a call such as unlinkat.
 class TargetName {
  public:
@@ -275,22 +283,38 @@ class TargetName {
   }
 
   Status check_identity(FileIdentity identity) const {
-    HLFS_TRY_ASSIGN(const TreeEntry entry, read_entry(get_directory(), name_, AT_SYMLINK_NOFOLLOW));
+    HLFS_TRY_ASSIGN(const TreeEntry entry, get_sibling(name_));
     if (is_directory(entry.attributes)) std::get<2>(identity) = entry.birth_time;  // See read_inode_key.
     return entry.get_identity() == identity ? Status() : make_replaced_target_error();
   }
 
-  Status check_replacement(const Replacement& replacement) const {
-    using enum Replacement::Kind;
-    if (replacement.kind == kAnyFile) return {};
-    const Result<TreeEntry> entry = read_entry(get_directory(), name_, AT_SYMLINK_NOFOLLOW);
-    if (has_error(entry, ErrorCode::kNotFound)) return {};
-    HLFS_TRY(entry);
-    if (replacement.kind == kNoFile) return make_error(ErrorCode::kExists);
-    if (replacement.kind == kNoRegularFile) {
-      return is_regular_file(entry->attributes) ? make_symlink_replacement_error() : Status();
+  // Gives this name to the file `source_name` of the same directory.
+  // The caller may remove `source_name` only after a permanent error.
+  Status replace_file(const std::string& source_name, const Replacement& replacement) const {
+    if (replacement.kind == Replacement::Kind::kAnyFile) return rename_from(source_name, 0);
+    constexpr int kAttemptCount = 100;
+    for (int attempt_index = 0; attempt_index < kAttemptCount; ++attempt_index) {
+      const Result<TreeEntry> existing = get_sibling(name_);
+      Status status;
+      if (has_error(existing, ErrorCode::kNotFound)) {
+        status = rename_from(source_name, RENAME_NOREPLACE);
+        if (has_error(status, ErrorCode::kExists)) continue;
+      } else {
+        HLFS_TRY(existing);
+        HLFS_TRY(check_replacement(*existing, replacement));
+        HLFS_TRY_ASSIGN(const TreeEntry source, get_sibling(source_name));
+        // Only a symlink must be unable to replace a file. An exchange would move a directory.
+        if (!is_symlink(source.attributes) || is_directory(existing->attributes)) return rename_from(source_name, 0);
+        status = rename_from(source_name, RENAME_EXCHANGE);
+        if (status) return finish_exchange(source_name, source.get_identity(), replacement);
+        if (has_error(status, ErrorCode::kNotFound)) continue;
+      }
+      // NFS and some other file systems support no flag.
+      const bool lacks_flag =
+          has_error(status, ErrorCode::kInvalidArgument) || has_error(status, ErrorCode::kNotSupported);
+      return lacks_flag ? rename_from(source_name, 0) : status;
     }
-    return entry->get_identity() == replacement.identity ? Status() : make_replaced_target_error();
+    return make_replaced_target_error();
   }
 
   // Fails unless `is_expected` accepts the file that has the name.
@@ -305,6 +329,45 @@ class TargetName {
  private:
   TargetName(FileDescriptor directory, std::string name, bool may_add_owner_access)
       : directory_(std::move(directory)), name_(std::move(name)), may_add_owner_access_(may_add_owner_access) {}
+
+  Result<TreeEntry> get_sibling(const std::string& name) const {
+    return read_entry(get_directory(), name, AT_SYMLINK_NOFOLLOW);
+  }
+
+  // `flags` are those of renameat2.
+  Status rename_from(const std::string& source_name, unsigned flags) const {
+    HLFS_TRY(change_directory("rename", [&](int directory, const char* path) {
+      return renameat2(directory, source_name.c_str(), directory, path, flags);
+    }));
+    return {};
+  }
+
+  // `source_name` has the file that `new_file` has displaced. Removes that, or restores it if it must not be replaced.
+  Status finish_exchange(const std::string& source_name, FileIdentity new_file, const Replacement& replacement) const {
+    Result<TreeEntry> displaced = get_sibling(source_name);
+    Status status = displaced.and_then([&](const TreeEntry& entry) -> Status {
+      return is_directory(entry.attributes) ? make_replaced_target_error() : check_replacement(entry, replacement);
+    });
+    if (status) {
+      HLFS_TRY(change_directory(
+          "unlink", [&](int directory, const char* /*path*/) { return unlinkat(directory, source_name.c_str(), 0); }));
+      return {};
+    }
+    // If the name has meanwhile got yet another file, that is the latest one, and is restored in turn.
+    while (displaced) {
+      Status restored = rename_from(source_name, RENAME_EXCHANGE);
+      if (has_error(restored, ErrorCode::kNotFound)) {
+        restored = rename_from(source_name, RENAME_NOREPLACE);
+        if (restored) return status;
+        if (has_error(restored, ErrorCode::kExists)) continue;
+      }
+      if (!restored) break;
+      const FileIdentity superseded = std::exchange(new_file, displaced->get_identity());
+      displaced = get_sibling(source_name);
+      if (displaced && displaced->get_identity() == superseded) return status;
+    }
+    return make_error(ErrorCode::kOutcomeUnknown, "another program's file has got the temporary name {}", source_name);
+  }
 
   FileDescriptor directory_;
   std::string name_;
@@ -455,11 +518,7 @@ class LocalTree final : public FileTree {
     // Two jobs can have names of one entry, if the file system ignores case.
     const std::lock_guard lock(
         rename_mutexes_[std::hash<std::string>()(get_parent_prefix(target.path)) % rename_mutexes_.size()]);
-    HLFS_TRY(name.check_replacement(replacement));
-    HLFS_TRY(name.change_directory("rename", [&](int directory, const char* path) {
-      return renameat(directory, source_name.c_str(), directory, path);
-    }));
-    return {};
+    return name.replace_file(source_name, replacement);
   }
 
   Status remove_entry(const TargetPath& target, const FileIdentity& identity, bool is_directory) override {

@@ -1,7 +1,9 @@
 """`hlfs mv`, `put -r` and `get -r` of a symlink onto a regular file, which it may name."""
 import concurrent.futures
+import contextlib
 import itertools
 import os
+import re
 import subprocess
 
 import pytest
@@ -177,17 +179,46 @@ def test_mv_of_a_symlink_is_refused_beside_replacements_of_its_target(mounted_cl
             assert command.result().returncode == 1
 
 
-@pytest.mark.native_only
-def test_get_of_a_symlink_keeps_a_file_that_replaces_its_target_meanwhile(mounted_cluster, directories, tmp_path):
-    (directories[0] / "name").symlink_to("new")
-    target, trace = tmp_path / "name", tmp_path / "trace"
-    target.symlink_to("former")
-    (tmp_path / "result").write_text("only copy")
+@contextlib.contextmanager
+def delay_renames(cluster, arguments, trace):
+    """Delays each rename of the command by 1 s. Yields a function that waits for the start of one, by its number."""
     trace.touch()
     with subprocess.Popen(["strace", "-f", "--output", trace, "--trace=/rename", "--inject=/rename:delay_enter=1s",
-                           *mounted_cluster.get_command_prefix(), "get", "-r", f"/{directories[0].name}/name",
-                           tmp_path]):
-        wait_until(lambda: "rename" in trace.read_text(), poll_seconds=0.01)
-        (tmp_path / "result").rename(target)
+                           *cluster.get_command_prefix(), *arguments]) as process:
+        yield lambda number: wait_until(
+            lambda: len(re.findall(r"rename\w*\(", trace.read_text())) >= number or process.poll() is not None,
+            poll_seconds=0.01)
+
+
+@pytest.mark.native_only
+@pytest.mark.parametrize("command", ["get", "sync"])
+@pytest.mark.parametrize("file_count", [1, 2])
+def test_copied_symlink_keeps_a_file_that_replaces_its_target_meanwhile(mounted_cluster, directories, tmp_path, command,
+                                                                        file_count):
+    """The second file arrives while the command restores the first."""
+    (directories[0] / "name").symlink_to("new")
+    target, source = tmp_path / "target/name", f"/{directories[0].name}"
+    target.parent.mkdir()
+    target.symlink_to("former")
+    operands = ["-r", f"{source}/name"] if command == "get" else [f"hlfs:{source}"]
+    with delay_renames(mounted_cluster, [command, *operands, target.parent], tmp_path / "trace") as wait_for_rename:
+        for number in range(1, file_count + 1):
+            (tmp_path / "result").write_text(str(number))
+            wait_for_rename(number)
+            (tmp_path / "result").rename(target)
+    assert os.listdir(target.parent) == ["name"] and target.read_text() == str(file_count)
+
+
+@pytest.mark.native_only
+def test_get_of_a_symlink_keeps_a_new_file_without_rename_exchange(mounted_cluster, directories, tmp_path):
+    (directories[0] / "source").mkdir()
+    (directories[0] / "source/name").symlink_to("new")
+    target = directories[0] / "name"
+    target.symlink_to("former")
+    (directories[0] / "result").write_text("only copy")
+    arguments = ["get", "-r", f"/{directories[0].name}/source/name", directories[0]]
+    with delay_renames(mounted_cluster, arguments, tmp_path / "trace") as wait_for_rename:
+        wait_for_rename(1)
+        (directories[0] / "result").rename(target)
     with expect_failure("local-symlink-replaces-new-file", is_intermittent=True):
         assert not target.is_symlink()
