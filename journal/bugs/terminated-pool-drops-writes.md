@@ -8,7 +8,7 @@ Status: fixed
 - **Cause:** The end of the block sends SIGTERM to the workers, so the finalizer of an [earlier fix](worker-exit-drops-writes.md) does not run.
   That fix is incomplete, but did not cause this bug.
 - **Fix:** With `buffering=0`, `write` returns once the data is durable. That also covers SIGKILL and `os._exit` in any process.
-- **Limit:** The raw layer of a buffered file (`raw`, `detach()`) still collects writes until `flush()`. Tests of the library's write buffer use it.
+- **Limit:** The raw layer of a buffered file (`raw`, `detach()`) was [fixed later](raw-layer-loses-writes.md).
 - **Rejected:** A SIGTERM handler would take the signal from the application, and miss SIGKILL.
 - **Tests:** `test_python_pool_exit.py`.
 - **Cost:** One round trip and one log write for each unbuffered `write`. 1,000 writes of 100 bytes took 1.08 s instead of 0.06 s (one run, four

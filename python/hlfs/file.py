@@ -24,10 +24,7 @@ _EXIT_PRIORITY = -1000  # After the finalizers of multiprocessing itself.
 
 
 class File(io.RawIOBase):
-    """The counterpart of io.FileIO. Writes are durable and visible to other clients after flush() or close().
-
-    If the file was opened with `buffering=0`, each write() also flushes.
-    """
+    """The counterpart of io.FileIO. Each write() returns once it is durable and visible to other clients."""
 
     def __init__(self, handle: _native.Handle, name: StrOrBytesPath, mode: str) -> None:
         self._handle = handle
@@ -90,6 +87,24 @@ class File(io.RawIOBase):
                 self._handle.close()
 
 
+class QueuedFile(File):
+    """The view of `file` that a buffer writes to. Its writes are durable after flush() or close() of either."""
+
+    def __init__(self, file: File) -> None:
+        super().__init__(file._handle, file.name, file.mode)
+        self._file = file
+
+    # No Python code, because a buffer would replace the exception of a signal handler with a ValueError.
+    closed = property(operator.attrgetter("_file.closed"))  # type: ignore[assignment]
+    write = _native.queue_raw_write
+
+    def close(self) -> None:
+        self._file.close()
+
+    def __del__(self) -> None:
+        """Leaves the file open, which detach() may have returned."""
+
+
 def _flush_in_worker(reference: weakref.ref[File]) -> None:
     file = reference()
     if file is not None and not file.closed and sys.modules["multiprocessing"].parent_process() is not None:
@@ -101,10 +116,10 @@ def _register_exit_flush(file: File) -> None:
     sys.modules["multiprocessing.util"].Finalize(file, _flush_in_worker, (weakref.ref(file),), None, _EXIT_PRIORITY)
 
 
-def add_buffer(raw: Any, buffer_bytes: int) -> io.BufferedIOBase:
+def add_buffer(raw: File, buffer_bytes: int) -> io.BufferedIOBase:
     if not raw.writable():
         return io.BufferedReader(raw, buffer_bytes)
-    return io.BufferedRandom(raw, buffer_bytes) if raw.readable() else io.BufferedWriter(raw, buffer_bytes)
+    return (io.BufferedRandom if raw.readable() else io.BufferedWriter)(QueuedFile(raw), buffer_bytes)
 
 
 def open_file(
@@ -123,7 +138,7 @@ def open_file(
     if is_binary and any(value is not None for value in text_options.values()):
         raise ValueError("binary mode takes no encoding, errors or newline")
     buffer_bytes = buffering if operator.index(buffering) > 1 else BUFFER_BYTES
-    add_buffer(io.BytesIO(), buffer_bytes)
+    io.BufferedRandom(io.BytesIO(), buffer_bytes)  # type: ignore[arg-type]
     if not is_binary:
         if buffering == 0:
             raise ValueError("text mode requires buffering")

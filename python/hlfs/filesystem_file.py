@@ -21,7 +21,7 @@ class FileSystemFile(LayeredFile):
 
     def __init__(self, filesystem: Any, path: str, mode: str, **open_options: int) -> None:
         """`mode` is a binary mode."""
-        raw = filesystem.client.open(path, mode, **open_options).detach()  # With buffering=0, each write would flush.
+        raw = filesystem.client.open(path, mode, **open_options).detach()  # With buffering=0, no error would persist.
         super().__init__(add_buffer(raw, BUFFER_BYTES), raw)
         self.fs, self.path = filesystem, path
 

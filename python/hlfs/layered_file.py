@@ -51,7 +51,8 @@ class LayeredFile(io.BufferedIOBase):
         return self._stream.closed
 
     def detach(self) -> Any:
-        return self._stream.detach()
+        self._stream.detach()
+        return self.raw
 
     def flush(self) -> None:
         self._call_method(self._stream.flush)

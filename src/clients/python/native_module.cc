@@ -159,12 +159,14 @@ void define_raw_file_methods(py::module_& module) {
   const auto define_method = [&](const char* name, auto function, auto... arguments) {
     module.attr(name) = py::cpp_function(function, py::is_method(py::none()), arguments...);
   };
-  define_method("write_raw_file", [](py::handle file, py::handle data) {
-    const py::object handle = file.attr("_get_handle")(file.attr("writable")());
-    const ByteView view(data);
-    call_positioned_file(handle.cast<const Handle&>(), &PositionedFile::write, view.get_view());
-    return view.get_size();
-  });
+  for (const bool is_durable : {true, false}) {
+    define_method(is_durable ? "write_raw_file" : "queue_raw_write", [is_durable](py::handle file, py::handle data) {
+      const py::object handle = file.attr("_get_handle")(file.attr("writable")());
+      const ByteView view(data);
+      call_positioned_file(handle.cast<const Handle&>(), &PositionedFile::write, view.get_view(), is_durable);
+      return view.get_size();
+    });
+  }
   define_method(
       "read_raw_file",
       [](py::handle file, std::optional<int64_t> size) {

@@ -17,20 +17,20 @@ Result<BufferList> PositionedFile::read(size_t length) {
   return buffers;
 }
 
-Status PositionedFile::write(std::string_view data) {
+Status PositionedFile::write(std::string_view data, bool is_durable) {
   const std::lock_guard lock(*mutex_);
   HLFS_TRY(append_status_);
   if (data.empty()) return {};
   if (!appends_) {
     HLFS_TRY(file_.write(position_, data));
-    if (is_unbuffered_) HLFS_TRY(file_.flush());
+    if (is_durable) HLFS_TRY(record_flush(file_.flush()));
     position_ += data.size();
     return {};
   }
   HLFS_TRY(file_.append(data));
   append_status_ = file_.flush();
   position_ = file_.get_cached_size().value_or(position_);
-  return is_unbuffered_ ? append_status_ : Status{};
+  return is_durable ? append_status_ : Status{};
 }
 
 Result<uint64_t> PositionedFile::seek(int64_t offset, int whence) {
@@ -54,6 +54,10 @@ Status PositionedFile::flush() {
   const std::lock_guard lock(*mutex_);
   Status status = std::exchange(append_status_, {});
   if (status) status = file_.flush();
+  return record_flush(std::move(status));
+}
+
+Status PositionedFile::record_flush(Status status) {
   if (is_unbuffered_) return status;
   if (flush_status_) flush_status_ = std::move(status);
   return flush_status_;

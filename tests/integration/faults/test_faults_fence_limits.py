@@ -28,7 +28,7 @@ input("written\\n")
 
 LIBRARY_WRITER_SCRIPT = """
 import hlfs
-file = hlfs.Client().open("/record", "wb").detach()
+file = hlfs.file.QueuedFile(hlfs.Client().open("/record", "wb").detach())
 file.write(b"1")
 file.flush()
 input("flushed\\n")

@@ -12,7 +12,8 @@ hlfs = import_hlfs()
 WRITER_SCRIPT = """
 import sys
 from local_cluster import import_hlfs
-with import_hlfs().Client(sys.argv[1]) as client, client.open("/later", "wb").detach() as file:
+hlfs = import_hlfs()
+with hlfs.Client(sys.argv[1]) as client, hlfs.file.QueuedFile(client.open("/later", "wb").detach()) as file:
     input("opened\\n")
     file.write(b"x")
 """

@@ -11,8 +11,9 @@ FILE_COUNT, TIMEOUT_SECONDS = 40, 10
 WORKER_SCRIPT = f"""
 import concurrent.futures, json, sys, time
 from local_cluster import import_hlfs
-client = import_hlfs().Client(sys.argv[1], timeout={TIMEOUT_SECONDS})
-files = [client.open("/" + str(index), "r+b").detach() for index in range({FILE_COUNT})]
+hlfs = import_hlfs()
+client = hlfs.Client(sys.argv[1], timeout={TIMEOUT_SECONDS})
+files = [hlfs.file.QueuedFile(client.open("/" + str(index), "r+b").detach()) for index in range({FILE_COUNT})]
 def write_file(file):
     start_time, error_number = time.monotonic(), 0
     try:

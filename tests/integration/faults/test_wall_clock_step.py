@@ -22,7 +22,8 @@ PRELOAD_LIBRARY = pathlib.Path(HLFS_BINARY).with_name("libwall_clock_offset.so")
 BUFFERED_WRITER_SCRIPT = """
 import sys
 from local_cluster import import_hlfs
-with import_hlfs().Client(sys.argv[1]) as client, client.open("/later", "wb").detach() as file:
+hlfs = import_hlfs()
+with hlfs.Client(sys.argv[1]) as client, hlfs.file.QueuedFile(client.open("/later", "wb").detach()) as file:
     input("opened\\n")
     file.write(b"x")
     input("written\\n")
@@ -76,7 +77,7 @@ def test_buffered_write_keeps_its_time_in_a_range_that_a_step_once_skipped(start
         time.sleep(5)
     time.sleep(5)
     with hlfs.Client(cluster.client_config) as client:
-        with client.open("/input", "wb").detach() as file:
+        with hlfs.file.QueuedFile(client.open("/input", "wb").detach()) as file:
             file.write(b"x")
             time.sleep(0.2)
             output_time = rewrite_file(client, "/output")

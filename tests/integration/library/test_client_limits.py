@@ -46,7 +46,7 @@ def test_buffered_write_changes_the_mtime_of_a_later_write(start_cluster):
     with hlfs.Client(cluster.client_config) as writer, hlfs.Client(cluster.client_config) as other_client:
         other_client.write_bytes("/file", b"00")
         with writer.open("/file", "r+b") as buffered_file:
-            buffered_file.raw.write(b"A")
+            hlfs.file.QueuedFile(buffered_file.raw).write(b"A")
             time.sleep(0.1)  # The age of the write must exceed the transit time of its request.
             other_client.utime("/file", ns=(5, 5))
             with other_client.open("/file", "r+b", 0) as file:

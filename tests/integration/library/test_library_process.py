@@ -59,7 +59,7 @@ def test_exit_beside_a_daemon_thread_stores_buffered_writes(run_python, call):
             while True:
                 {call}
         threading.Thread(target=repeat_call, daemon=True).start()
-        file = client.open(path, "wb").detach()
+        file = hlfs.file.QueuedFile(client.open(path, "wb").detach())
         file.write(b"data")
     """) == "data"
 

@@ -16,7 +16,7 @@ def test_move_finishes_under_sequential_writes(start_cluster):
     cluster = start_cluster(3, shards_per_server=1)
     cluster.run("rebalance", "limit", 4)
     data = os.urandom(MEBIBYTE)
-    with hlfs.Client(cluster.client_config) as client, client.open("/0", "wb").detach() as file:
+    with hlfs.Client(cluster.client_config) as client, hlfs.file.QueuedFile(client.open("/0", "wb").detach()) as file:
         file.truncate(100 << 30)
         file.write(data * 96)
         source_server = cluster.run_json("info", "/0")["hashed_server"]

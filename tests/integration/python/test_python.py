@@ -188,7 +188,8 @@ def test_file_objects(client, directory):
 
 def increment_counter(client, path):
     for _ in range(20):
-        with client.open(path, "r+b").detach() as file:  # close() must flush before it releases the lock.
+        # close() must flush before it releases the lock.
+        with hlfs.file.QueuedFile(client.open(path, "r+b").detach()) as file:
             file.flock(fcntl.LOCK_EX)
             value = int(file.read())
             file.seek(0)
@@ -561,7 +562,8 @@ sys.path.insert(0, {os.path.dirname(hlfs.__path__[0])!r})
 import hlfs
 
 def open_log():
-    return hlfs.Client({str(shared_cluster.client_config)!r}).open("{directory}/log", "wb").detach()
+    client = hlfs.Client({str(shared_cluster.client_config)!r})
+    return hlfs.file.QueuedFile(client.open("{directory}/log", "wb").detach())
 
 log_file = open_log() if {opens_at_import} and __name__ != "__main__" else None
 

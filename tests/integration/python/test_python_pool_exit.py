@@ -5,7 +5,6 @@ import sys
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import import_hlfs
 
 hlfs = import_hlfs()
@@ -51,10 +50,23 @@ def test_killed_process_keeps_unbuffered_writes(shared_cluster, mode):
     assert hlfs.Client(config).read_bytes(path) == b"record"
 
 
-def test_killed_process_keeps_the_writes_of_a_raw_layer(shared_cluster):
-    config = str(shared_cluster.client_config)
-    script = KILLED_SCRIPT.replace(", buffering=0)", ").detach()")
-    result = subprocess.run([sys.executable, "-Bc", script, hlfs.__path__[0], config, "/raw", "wb"], timeout=120)
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
+@pytest.mark.parametrize("layer", ["detach()", "raw"])
+def test_killed_process_keeps_the_writes_of_a_raw_layer(shared_cluster, layer, mode):
+    config, path = str(shared_cluster.client_config), f"/{layer}-{mode}"
+    script = KILLED_SCRIPT.replace(", buffering=0)", ")").replace("log_file.write", f"(raw := log_file.{layer}).write")
+    result = subprocess.run([sys.executable, "-Bc", script, hlfs.__path__[0], config, path, mode], timeout=120)
     assert result.returncode == -signal.SIGKILL
-    with expect_failure("raw-layer-loses-writes", is_intermittent=True):
-        assert hlfs.Client(config).read_bytes("/raw") == b"record"
+    assert hlfs.Client(config).read_bytes(path) == b"record"
+
+
+def test_raw_layer_shares_the_position_and_the_state_of_its_buffer(shared_cluster):
+    client = hlfs.Client(shared_cluster.client_config)
+    file = client.open("/layers", "wb")
+    file.write(b"buffer")
+    file.flush()
+    file.raw.write(b" raw")
+    file.write(b" buffer")
+    file.flush()
+    file.raw.close()
+    assert file.closed and client.read_bytes("/layers") == b"buffer raw buffer"

@@ -178,7 +178,7 @@ import contextlib, os, signal, sys, hlfs
 client = hlfs.Client(sys.argv[1], timeout=5)
 for index in range(40):  # A client buffers only the writes that follow its first change of a file.
     client.write_bytes(f"/final{index}", b"old!")
-files = [client.open(f"/final{index}", "r+b").detach() for index in range(40)]
+files = [hlfs.file.QueuedFile(client.open(f"/final{index}", "r+b").detach()) for index in range(40)]
 for file in files:
     file.write(b"new!")
 os.kill(os.getpid(), signal.SIGSTOP)
