@@ -18,6 +18,11 @@ Result<FileMetadata> read_copied_metadata(FileTree& tree, const std::string& pat
   return make_expected_metadata(source.attributes, xattrs);
 }
 
+// Returns the latest time at which `file` can have got its name, or 0 if it has been written since.
+Timestamp get_name_time(const Attributes& file) {
+  return file.change_time() == file.modify_time() ? 0 : file.change_time();
+}
+
 }  // namespace
 
 Result<FileMetadata> read_expected_metadata(SyncRun& run, const std::string& path, const TreeEntry& source) {
@@ -84,6 +89,7 @@ Status FileSynchronizer::compare_file(const SyncName& name, const Result<TreeEnt
     run_.record_metadata_status(name.make_paths(), status);
     if (!status) return {};
   }
+  if (is_replacement_unchecked(*name.parent, *source, *target)) name.parent->has_unchecked_file = true;
   HLFS_TRY_ASSIGN(const bool is_current, is_known_current(name, *source, *target));
   if (is_current && source->attributes.link_count() <= 1 && target->attributes.link_count() <= 1) {
     run_.record_action(SyncAction::kKeep, name.make_target_path().path);
@@ -116,7 +122,8 @@ Result<bool> FileSynchronizer::is_known_current(const SyncName& name, const Tree
     return false;  // Only OpenEntry has the effect of its ACL.
   }
   HLFS_TRY_ASSIGN(Xattrs target_xattrs, read_archived_xattrs(run_.target, paths.target, target));
-  return !select_metadata_changes(metadata, target.attributes, std::move(target_xattrs));
+  return !target_xattrs.contains(kComparisonXattr) &&
+         !select_metadata_changes(metadata, target.attributes, std::move(target_xattrs));
 }
 
 // Whether one tree is a snapshot of the cluster that has the other.
@@ -136,6 +143,7 @@ bool FileSynchronizer::may_differ_in_content(const SyncVisit& parent, const Tree
     return run_.source.get_inode_number(source) != run_.target.get_inode_number(target) ||
            change_time != target.attributes.change_time();
   }
+  if (is_replacement_unchecked(parent, source, target)) return true;
   change_time = std::max(change_time, parent.rename_time);
   return Duration(change_time) >=
          Duration(target.attributes.change_time()) - run_.source.get_time_granularity(change_time);
@@ -147,11 +155,18 @@ bool FileSynchronizer::may_be_replaced_since_copy(const SyncVisit& parent, const
                                                   const TreeEntry& target) const {
   const Attributes& file = source.attributes;
   if (!is_regular_file(file) || file.size() == 0 || is_revert()) return false;
-  // A file whose last change is a write has not got its name since.
-  const Timestamp name_time =
-      std::max(file.change_time() == file.modify_time() ? 0 : file.change_time(), parent.rename_time);
+  const Timestamp name_time = std::max(get_name_time(file), parent.rename_time);
   const Timestamp copy_time = std::max(target.birth_time, parent.first_copy_time);
   return name_time != 0 && Duration(name_time) >= Duration(copy_time) - run_.source.get_time_granularity(name_time);
+}
+
+// Whether no sync has finished the directory since then. Another program's change of the target can leave no trace.
+bool FileSynchronizer::is_replacement_unchecked(const SyncVisit& parent, const TreeEntry& source,
+                                                const TreeEntry& target) const {
+  const Timestamp name_time = get_name_time(source.attributes);
+  return (parent.rename_time >= parent.checked_time ||
+          Duration(name_time) >= Duration(parent.checked_time) - run_.source.get_time_granularity(name_time)) &&
+         may_be_replaced_since_copy(parent, source, target);
 }
 
 // ---- Groups of names ----
@@ -228,6 +243,7 @@ Result<bool> FileSynchronizer::examine_candidate(const LinkGroup& group, LinkCan
   }
   HLFS_TRY_ASSIGN(FileMetadata metadata, read_copied_metadata(run_.source, paths.source, source));
   HLFS_TRY_ASSIGN(Xattrs xattrs, read_archived_xattrs(run_.target, paths.target, *target));
+  if (xattrs.contains(kComparisonXattr)) candidate.needs_comparison = true;
   if (select_metadata_changes(metadata, target->attributes, std::move(xattrs))) {
     HLFS_TRY_ASSIGN(const bool is_kept,
                     select_update(group, candidate, source, target->attributes, std::move(metadata)));
@@ -308,6 +324,9 @@ void FileSynchronizer::apply_group(LinkGroup group) {
   std::optional<FileIdentity> linked_source = group.source_identity;
   if (kept != nullptr) {
     keep_candidate(*kept);
+    if (kept->update || kept->compared_change_time || !copies.empty()) {  // It gets a new change time.
+      for (const SyncName& name : kept->names) run_.record_metadata_status(name.make_paths(), mark_copy(name, nullptr));
+    }
     for (; kept->is_more_accessible && !copies.empty(); copies.pop_back()) {
       run_.record_status(copies.back().first.make_paths(),
                          make_error(ErrorCode::kBusy, "not linked, because {} is more accessible than the source",
@@ -405,9 +424,33 @@ Status FileSynchronizer::copy_file(const SyncName& name, const OpenEntry& source
         replaced ? Replacement{Replacement::Kind::kExaminedFile, *replaced} : Replacement{Replacement::Kind::kNoFile};
     HLFS_TRY(run_.files.copy_entry(source, paths, context));
     if (!is_link) HLFS_TRY(check_copied_source(name, source));
+    run_.record_metadata_status(paths, mark_copy(name, &source));
   }
   run_.record_action(SyncAction::kCopy, paths.target);
   return {};
+}
+
+// Sets kComparisonXattr if the export of a later view could take the copy for current. `source` may be null.
+Status FileSynchronizer::mark_copy(const SyncName& name, const TreeEntry* source) {
+  if (!run_.options.later_views || run_.options.is_dry_run || is_revert()) return {};
+  if (source == nullptr) {
+    HLFS_TRY_ASSIGN(const TreeEntry entry, get_child_entry(run_.source, name.parent->source, name.name));
+    return mark_copy(name, &entry);
+  }
+  if (!is_regular_file(source->attributes) || source->attributes.size() == 0) return {};
+  HLFS_TRY_ASSIGN(const TreeEntry copy, get_child_entry(run_.target, name.parent->target, name.name));
+  HLFS_TRY_ASSIGN(const bool has_similar_file,
+                  run_.options.later_views->has_similar_file(run_.source, name.make_paths().source, *source,
+                                                             copy.attributes, run_.progress));
+  if (!has_similar_file) return {};
+  const Status status =
+      run_.target.set_file_metadata(name.make_target_path(), copy.get_identity(),
+                                    {.mode = copy.attributes.mode(), .xattrs = {{kComparisonXattr, ""}}});
+  if (status) return {};
+  return make_error(status.error().code,
+                    "the next export needs --verify, because the source has been replaced by a file of equal size and "
+                    "modification time, and the copy cannot record that: {}",
+                    describe_error(status.error()));
 }
 
 Status FileSynchronizer::check_copied_source(const SyncName& name, const TreeEntry& source) {

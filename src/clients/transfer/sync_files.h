@@ -26,6 +26,7 @@ class FileSynchronizer {
   bool is_revert() const;
   bool may_differ_in_content(const SyncVisit& parent, const TreeEntry& source, const TreeEntry& target) const;
   bool may_be_replaced_since_copy(const SyncVisit& parent, const TreeEntry& source, const TreeEntry& target) const;
+  bool is_replacement_unchecked(const SyncVisit& parent, const TreeEntry& source, const TreeEntry& target) const;
 
   void add_name(const SyncName& name, const TreeEntry& source, const TreeEntry* target, bool is_current);
   void select_candidate(LinkGroup& group);
@@ -46,6 +47,7 @@ class FileSynchronizer {
                    const std::optional<FileIdentity>& linked_source);
   Status copy_file(const SyncName& name, const OpenEntry& source, const std::optional<FileIdentity>& replaced,
                    bool is_link);
+  Status mark_copy(const SyncName& name, const TreeEntry* source);
   Status check_copied_source(const SyncName& name, const TreeEntry& source);
 
   SyncRun& run_;

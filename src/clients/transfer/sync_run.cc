@@ -46,6 +46,12 @@ void SyncRun::record_metadata_status(const CopyPaths& paths, const Status& statu
   if (options.on_error) options.on_error(paths, status.error());
   const std::lock_guard lock(mutex_);
   if (status_) status_ = status;
+  failed_prefixes_.insert(get_parent_prefix(paths.source));
+}
+
+bool SyncRun::take_directory_failure(const std::string& path) {
+  const std::lock_guard lock(mutex_);
+  return failed_prefixes_.erase(get_parent_prefix(join_path(path, "."))) > 0;
 }
 
 void SyncRun::record_action(SyncAction action, const std::string& target_path) {

@@ -23,7 +23,10 @@ struct SyncVisit {
   Timestamp source_change_time = 0;
   Timestamp rename_time = 0;      // Earlier copies may be those of another directory with the source's path.
   Timestamp first_copy_time = 0;  // No copy in the target is older. Only imports know it.
+  Timestamp checked_time = 0;     // An earlier sync has checked each file that has had its name since before this.
+  Timestamp start_time = 0;
   std::atomic<bool> is_modified = false;
+  std::atomic<bool> has_unchecked_file = false;  // According to `checked_time`.
 };
 
 using SyncVisitPointer = std::shared_ptr<SyncVisit>;
@@ -65,6 +68,8 @@ class SyncRun {
   void record_metadata_status(const CopyPaths& paths, const Status& status);
   void record_action(SyncAction action, const std::string& target_path);
   Status get_status();
+  // Whether an entry of the source's directory `path` has failed. Forgets that.
+  bool take_directory_failure(const std::string& path);
   // An entry of the target may then be the only copy of a renamed file, so nothing is deleted.
   bool may_lack_files() const { return has_failed_copy_ || has_source_changed; }
   // Returns whether an entry must keep its type in this pass, which then needs a second one.
@@ -112,6 +117,7 @@ class SyncRun {
   std::mutex mutex_;
   Status status_;  // The first error.
   PathSet respelled_paths_;
+  PathSet failed_prefixes_;
 };
 
 inline Result<TreeEntry> get_child_entry(FileTree& tree, const TreeDirectory& directory, const std::string& name) {

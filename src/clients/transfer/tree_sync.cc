@@ -226,6 +226,10 @@ class TreeSynchronizer {
       const Status status = needs_metadata ? target_.set_directory_metadata(finished->target, metadata) : Status();
       run_.record_metadata_status({finished->source.path, finished->target.path}, status);
       if (status) run_.record_action(action, finished->target.path);
+      if (!run_.take_directory_failure(finished->source.path) && !options_.is_dry_run) {
+        run_.record_metadata_status({finished->source.path, finished->target.path},
+                                    record_finished_visit(run_, *finished, metadata));
+      }
     });
   }
 

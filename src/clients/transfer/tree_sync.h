@@ -2,6 +2,7 @@
 #pragma once
 
 #include "transfer/copy_options.h"
+#include "transfer/sync_later_views.h"
 
 namespace hlfs {
 
@@ -16,6 +17,7 @@ struct SyncOptions {
   uint32_t part_index = 0;
   uint32_t part_count = 1;
   size_t thread_count = 64;
+  std::shared_ptr<LaterViews> later_views;  // Only if the source is a snapshot.
   // Called once for each name, after its action has succeeded. kUpdate changes only metadata.
   std::function<void(SyncAction action, const std::string& target_path)> on_action;
   // Called for a source with an ACL or another extended attribute that its copy lacks.

@@ -11,6 +11,7 @@
 #include "cli/name_escaping.h"
 #include "cli/output.h"
 #include "cli/path_operands.h"
+#include "routing/router.h"
 #include "transfer/tree_sync.h"
 
 namespace hlfs {
@@ -161,6 +162,10 @@ void register_sync_command(Command root) {
     HLFS_TRY_ASSIGN(SyncOptions validated, validate_arguments(arguments));
     HLFS_TRY_ASSIGN(const BlockingClient client,
                     BlockingClient::connect(command.get_config_path(), {.snapshot_name = arguments.snapshot_name}));
+    // The id is constant once the client is connected.
+    if (const uint64_t snapshot_id = client.get_thread().get_client().get_router().get_snapshot_id()) {
+      validated.later_views = std::make_shared<LaterViews>(command.get_config_path(), snapshot_id);
+    }
     return run_sync(client, arguments, std::move(validated));
   });
 }

@@ -223,20 +223,29 @@ def test_repetition_notices_directories_that_were_exchanged_during_a_sync(sync):
     assert (sync.target / checksum).read_text() == "other"
 
 
-def test_export_of_a_later_snapshot_notices_exchanged_directories(mounted_cluster, directories, tmp_path):
+@pytest.mark.parametrize("case", ["copy", "update", "live", "exchanged_back"])
+def test_export_of_a_later_snapshot_notices_exchanged_directories(mounted_cluster, directories, tmp_path, case):
     export = Sync(mounted_cluster, tmp_path, directories[0], is_import=False)
     create_similar_directories(export.source)
-    mounted_cluster.run("snapshot", "create", "before-exchange")
+    (export.source / "unchanged").write_text("content")
+    if case == "update":
+        export.run()
+        for path in export.source.rglob("checksum"):
+            path.chmod(0o400)
+    mounted_cluster.run("snapshot", "create", f"before-{case}")
     exchange_names(export.source / "first", export.source / "other")
-    mounted_cluster.run("snapshot", "create", "after-exchange")
+    mounted_cluster.run("snapshot", "create", f"after-{case}")
+    if case == "exchanged_back":
+        exchange_names(export.source / "first", export.source / "other")
     wait_until(lambda: time.time_ns() > (export.source / "other").stat().st_ctime_ns + 10**8)
-    for name in ("before-exchange", "after-exchange"):
-        export.run("--snapshot", name)
-    content = (export.target / "first/nested/checksum").read_text()
-    export.run("--snapshot", "after-exchange", "--verify")
+    export.run("--snapshot", f"before-{case}")
+    assert export.count_actions("--snapshot", f"before-{case}")[:2] == (0, 0)
+    assert (export.target / "first/nested/checksum").read_text() == "first"
+    export.run(*[] if case == "live" else ["--snapshot", f"after-{case}"])
+    assert (export.target / "first/nested/checksum").read_text() == "other"
+    if case == "exchanged_back":
+        export.run()
     export.check_trees()
-    with expect_failure("export-of-later-snapshot-misses-replacement"):
-        assert content == "other"
 
 
 def test_import_notices_another_source_with_equal_inode_numbers(mounted_cluster, directories, tmp_path,
@@ -277,22 +286,43 @@ def test_sync_compares_no_file_below_directories_with_new_entries(sync):  # noqa
     assert (sync.target / "first/nested/checksum").stat().st_ctime_ns == change_time
 
 
-@pytest.mark.parametrize("change", ["link", "mode", "removed_link"])
-def test_sync_notices_a_replacement_after_a_change_of_the_copy(sync, change):  # noqa: F811
+@pytest.mark.parametrize("parts", [["1/1"], ["1/2", "2/2"]])
+@pytest.mark.parametrize("change", ["link", "mode", "removed_link", "removed_link_in_directory"])
+def test_sync_notices_a_replacement_after_a_change_of_the_copy(sync, change, parts):  # noqa: F811
     create_similar_directories(sync.source)
     sync.run()
     source, copy = sync.source / "first/nested/checksum", sync.target / "first/nested/checksum"
     os.rename(sync.source / "other/nested/checksum", source)
     wait_until(lambda: time.time_ns() > source.stat().st_ctime_ns + 10**8)
-    copy.chmod(0o400) if change == "mode" else os.link(copy, sync.target.with_name("outside"))
-    if change == "removed_link":
-        sync.target.with_name("outside").unlink()
-    sync.run()
+    link = copy.with_name("link") if change == "removed_link_in_directory" else sync.target.with_name("outside")
+    copy.chmod(0o400) if change == "mode" else os.link(copy, link)
+    if change.startswith("removed_link"):
+        link.unlink()
+    for part in parts:
+        sync.run("--part", part)
     content = copy.read_text()
     sync.run("--verify", "--delete")
     sync.check_trees()
-    with expect_failure("sync-misses-replacement-behind-change-time") if change == "removed_link" else nullcontext():
+    is_open = sync.operands[0].startswith("hlfs:") and change.startswith("removed_link") and (
+        link.parent == copy.parent or len(parts) > 1)
+    open_bug = expect_failure("sync-misses-replacement-behind-change-time", is_intermittent=True)
+    with open_bug if is_open else nullcontext():
         assert content == "other"
+
+
+@pytest.mark.parametrize("parts", [["1/1"], ["1/2", "2/2"]])
+def test_sync_compares_no_file_that_an_earlier_run_has_added_or_checked(sync, parts):  # noqa: F811
+    create_similar_directories(sync.source)
+    sync.run()
+    (sync.source / "first/nested/checksum").chmod(0o400)
+    shutil.copy2(sync.source / "other/nested/checksum", sync.source / "added")
+    wait_until(lambda: time.time_ns() > (sync.source / "added").stat().st_ctime_ns + 10**8)
+    change_times = []
+    for _ in range(2):
+        for part in parts:
+            sync.run("--part", part)
+        change_times.append([(sync.target / name).stat().st_ctime_ns for name in ("added", "first/nested/checksum")])
+    assert change_times[0] == change_times[1]
 
 
 def test_sync_links_no_name_to_an_outdated_rival(sync):  # noqa: F811
