@@ -49,11 +49,11 @@ bool FileState::renew_fence(const PendingWrite& write) {
   return true;
 }
 
-void FileState::record_known_change() {
+void FileState::record_known_change(const Attributes& attributes) {
   if (get_required_mode() != proto::DELEGATION_MODE_MAPPING || delegation_.lapsed_contact_time) return;
-  const Timestamp now = std::max(session_.get_router().get_clock().generate_timestamp(), attributes_.change_time());
+  const Timestamp now = std::max(session_.get_router().get_clock().generate_timestamp(), attributes.change_time());
   if (Duration(now - delegation_.contact_time) < get_delegation_lifetime())
-    delegation_.known_version = attributes_.data_version();
+    delegation_.known_version = std::max(delegation_.known_version, attributes.data_version());
 }
 
 void FileState::record_contact(const proto::ShardReply& reply) {

@@ -45,7 +45,6 @@ void FileState::observe_attributes(const Attributes& attributes) {
   }
   changes_.observe_version(attributes.data_version());
   delegation_.reply_time = session_.get_router().get_clock().generate_timestamp();
-  record_known_change();
   report_foreign_changes();
   report_missed_recall();
 }

@@ -75,6 +75,8 @@ class FileState : public std::enable_shared_from_this<FileState> {
   // False as soon as the delegation may have expired at the home.
   bool holds_delegation() const;
   void record_recall() { delegation_.recall_time = session_.get_runtime().get_time(); }
+  // The mappings have the content of `attributes`, and no store that predates it.
+  void record_known_change(const Attributes& attributes);
   // The client's clocks have been stopped for `duration`.
   void handle_pause(Duration duration);
   void send_last_write();
@@ -150,7 +152,6 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Timestamp> read_call_time(bool is_append);
   WriteFence make_fence(Timestamp now, uint64_t known_version, bool is_mapped) const;
   bool renew_fence(const PendingWrite& write);
-  void record_known_change();
   void record_contact(const proto::ShardReply& reply);
   Task<> wait_for_end_of_lapse();
   Task<> end_lapse(std::shared_ptr<FileState> self);

@@ -68,6 +68,7 @@ Task<> FileTable::run_recall(proto::HolderRecallRequest request, RecallId recall
       co_await observer_->collect_removed_stores(file_id, range.begin(), range.end());
     } else if (observer_ != nullptr) {
       co_await observer_->drop_outdated_pages(file_id);
+      if (const std::shared_ptr<FileState> file = find_file(file_id)) file->record_known_change(request.attributes());
     }
   } else {
     if (observer_ != nullptr) co_await observer_->collect_held_writes(file_id);

@@ -23,6 +23,7 @@ void merge_range(const proto::ChangedRange& right, proto::ChangedRange& left) {
   left.set_is_approximate(left.is_approximate() || right.is_approximate() || left.end() != right.begin() ||
                           left.client_id() != right.client_id());
   if (left.client_id() != right.client_id()) left.clear_client_id();
+  left.set_has_leading_time(left.has_leading_time() || right.has_leading_time());
   left.set_end(right.end());
   left.set_base_version(std::max(left.base_version(), right.base_version()));
   left.set_first_time(std::min(left.first_time(), right.first_time()));

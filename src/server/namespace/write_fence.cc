@@ -41,6 +41,10 @@ bool has_allocated_byte(Batch& rows, FileId file_id, uint64_t begin, uint64_t en
 
 }  // namespace
 
+bool leads_wall_time(HybridClock& clock) {
+  return Duration(clock.generate_timestamp() - clock.get_wall_time()) > kMaximumOrderedLead;
+}
+
 Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const proto::ShardRequest& request,
                                       uint64_t offset, size_t length, HybridClock& clock) {
   const Timestamp now = clock.generate_timestamp();
@@ -49,7 +53,7 @@ Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const pro
   // This clock has observed the sender's, so only a step back puts a write into the future.
   const bool precedes_step = Duration(buffer_time - now) > 1s;
   // A change that follows the write may then have got its time before the home had seen the earlier times.
-  const bool is_leading = Duration(now - clock.get_wall_time()) > kMaximumOrderedLead;
+  const bool is_leading = leads_wall_time(clock);
   const bool follows_expiry = has_expired_since(inode.row, request.client_id(), buffer_time);
   std::string mask;
   // The expiry of another holder says nothing about a sender without a delegation.
@@ -67,8 +71,9 @@ Result<std::string> apply_write_fence(Batch& rows, const Inode& inode, const pro
     if (!precedes_step && precedes_step_back(range.first_time(), now)) continue;
     // The time has stepped back between the write and this change, so it does not show their order.
     const bool is_too_old = Duration(write.fence().lapse_time() - range.first_time()) > kMaximumUnknownChangeAge;
+    const bool is_unordered = is_leading || range.has_leading_time() || is_too_old;
     const bool follows_step = precedes_step ? !precedes_step_back(range.first_time(), now)
-                                            : may_be_overtaken && (is_leading || is_too_old) && !range.is_approximate();
+                                            : may_be_overtaken && is_unordered && !range.is_approximate();
     if (!follows_step && get_change_time(range) < buffer_time) continue;
     // find_next() would scan beyond `end`, for each of the ranges that an earlier call has removed from the mask.
     const auto is_selected = [&](size_t index) { return selected.test(index); };

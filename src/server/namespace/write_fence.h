@@ -9,6 +9,9 @@
 
 namespace hlfs {
 
+// Whether `clock` has observed times from before a step back. Its timestamps then do not show the order of writes.
+bool leads_wall_time(HybridClock& clock);
+
 // Fails with kWriteFenced if the Write of `request` is late, and one of the bytes that it would store in
 // [offset, offset + length) has a later change of another client. While the sender's delegation has not expired, a
 // change that certainly follows the write only supersedes its bytes. The result is then the mask of the other bytes,

@@ -82,6 +82,7 @@ void fence_earlier_writes(NamespaceShard& shard, Request& request, Inode& inode,
   } else {
     change.set_removal_time(shard.router.get_clock().generate_timestamp());
   }
+  change.set_has_leading_time(leads_wall_time(shard.router.get_clock()));
   record_changed_range(shard.options, request.rows, inode, std::move(change), request.message.write().byte_mask());
 }
 

@@ -317,6 +317,18 @@ TEST_F(WriteFenceTest, StoreIsFencedAlthoughItsWritebackFollowsThePartition) {
   EXPECT_EQ(read_file(), "33......");
 }
 
+TEST_F(WriteFenceTest, StoreIsFencedAlthoughTheRecallOfALaterChangeArrives) {
+  create_file("........", proto::DELEGATION_MODE_MAPPING);
+  stores_ = "11......";
+  for (size_t index = 0; index < cluster_.get_server_count(); ++index)
+    cluster_.get_network().partition_one_way(first_machine_.get_process(), cluster_.get_server(index).get_process());
+  simulator_.run_for(100ms);
+  commit_other_write(0, "22");
+  ASSERT_EQ(stores_, "");
+  EXPECT_ERROR(heal_and_flush(), ErrorCode::kWriteFenced);
+  EXPECT_EQ(read_file(), "22......");
+}
+
 TEST_F(WriteFenceTest, LateStoreReplacesAChangeThatItsMappingHasSeen) {
   create_file("........", proto::DELEGATION_MODE_MAPPING);
   commit_other_write(0, "11");
@@ -473,10 +485,10 @@ TEST_F(WriteFenceTest, WriteDuringAStepBackReplacesAnEarlierChangeOrFails) {
 }
 
 class EarlierRestartFenceTest : public WriteFenceTest,
-                                public testing::WithParamInterface<std::pair<Duration, Duration>> {};
+                                public testing::WithParamInterface<std::tuple<Duration, Duration, Duration>> {};
 
 TEST_P(EarlierRestartFenceTest, RetryKeepsItsOutput) {
-  const auto [idle_duration, outage_duration] = GetParam();
+  const auto [idle_duration, outage_duration, resume_delay] = GetParam();
   ASSERT_OK(run_task(first_.write_file("/file", Buffer("....."))));
   ASSERT_OK_AND_ASSIGN(file_, run_task(first_.open_file("/file")));
   simulator_.run_for(idle_duration);
@@ -489,12 +501,16 @@ TEST_P(EarlierRestartFenceTest, RetryKeepsItsOutput) {
   simulator_.run_for(10s);
   PathClient retry(cluster_.add_client().get_client());
   ASSERT_OK(run_task(retry.write_file("/file", Buffer("retry"))));
+  simulator_.run_for(resume_delay);
   first_machine_.get_process().resume();
   EXPECT_ERROR(run_task(file_->flush()), ErrorCode::kWriteFenced);
   EXPECT_EQ(read_file(), "retry");
 }
 
-INSTANTIATE_TEST_SUITE_P(, EarlierRestartFenceTest, testing::Values(std::pair(10min, 2min), std::pair(8s, 15s)));
+// After an hour, the wall clocks have reached the cluster's time.
+INSTANTIATE_TEST_SUITE_P(, EarlierRestartFenceTest,
+                         testing::Values(std::tuple(10min, 2min, 0s), std::tuple(8s, 15s, 0s), std::tuple(8s, 15s, 1h),
+                                         std::tuple(10min, 2min, 1h)));
 
 TEST_F(WriteFenceTest, LibraryWriteFollowsAConcurrentChangeOnlyAfterTheEndOfAnOutage) {
   for (const bool has_reply : {false, true}) {
