@@ -1,6 +1,6 @@
 # The deletion of a snapshot's small files on full disks stops the cluster
 
-Status: fixed
+Status: fixed in part
 
 **Found by** a tester model.
 
@@ -24,4 +24,4 @@ snapshot reads. At the last quarter of the reserve, changes of a snapshot's file
 
 **Cost.** `snapshot_bytes` omits postponed residues. An unlink of a snapshot's file can fail with `ENOSPC` at the end of the reserve, where the server used to exit.
 
-**Tests.** `FullDiskSmallFileTest`, and `test_snapshot_space.py::test_full_disk_survives_the_deletion_of_small_files_of_a_snapshot`.
+**Tests.** `FullDiskSmallFileTest`, and `test_snapshot_space.py::test_full_disk_survives_the_deletion_of_small_files_of_a_snapshot`. `test_file_of_a_snapshot_can_be_deleted_at_the_end_of_the_reserve` has that cost, as an expected failure.

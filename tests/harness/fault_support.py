@@ -40,10 +40,12 @@ def count_events(cluster, name):
 
 
 def list_errors(history):
-    """Omits the fenced writes of a library client of which one was delayed by 8 s, as an outage of 10 s requires."""
-    times = re.findall(r'invoke_time: (\d+) return_time: (\d+) .*error: "WriteFenced"', history)
-    has_late_write = any(int(return_time) - int(invoke_time) >= 8 * 10**9 for invoke_time, return_time in times)
-    return [error for error in re.findall(r'error: "(\w+)"', history) if error != "WriteFenced" or not has_late_write]
+    """Omits the fenced writes of a file of which one was delayed by 8 s, as an outage of 10 s requires."""
+    writes = re.findall(r'invoke_time: (\d+) return_time: (\d+) .*?file_id: (\d+) .*error: "WriteFenced"', history)
+    late_file_ids = {file_id for start, end, file_id in writes if int(end) - int(start) >= 8 * 10**9}
+    errors = collections.Counter(re.findall(r'error: "(\w+)"', history))
+    errors["WriteFenced"] -= sum(file_id in late_file_ids for _, _, file_id in writes)
+    return list(errors.elements())
 
 
 class CheckedLoad:

@@ -1,5 +1,6 @@
 """The space that snapshots occupy."""
 import contextlib
+import errno
 import os
 import shutil
 import subprocess
@@ -47,6 +48,21 @@ def test_full_disk_survives_the_deletion_of_small_files_of_a_snapshot(tmp_path):
         assert status["serving"], status["problems"]
         cluster.run("snapshot", "delete", "daily")
         wait_until(lambda: shutil.disk_usage(cluster.get_data_directory(0)).free > 64 << 20, 20, "free space")
+
+
+def test_file_of_a_snapshot_can_be_deleted_at_the_end_of_the_reserve(tmp_path):
+    with SeparateServers(tmp_path, 1) as cluster:
+        cluster.create_cluster(["size=320m"], create_options=["--shards-per-server", 1])
+        cluster.run("mkdir", "/large")
+        assert write_files(cluster, "", 1, 100) == []
+        cluster.run("snapshot", "create", "daily")
+        data_directory = cluster.get_data_directory(0)
+        with open(data_directory / "foreign", "wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(data_directory).free - (6 << 20))
+        wait_until(lambda: write_files(cluster, "/large", 1, 1 << 20), description="ENOSPC")
+        with hlfs.Client(cluster.client_config) as client, \
+                expect_failure("deletion-under-snapshot-exhausts-reserve", errno.ENOSPC):
+            client.unlink("/0")
 
 
 def test_snapshot_keeps_no_file_that_was_deleted_before_it(start_cluster, tmp_path):

@@ -148,9 +148,9 @@ class SeedRun {
 
   // A write is late after five renewal intervals without a contact, of which one may precede it. The client's other
   // calls for that file report its error too.
-  bool has_fenced_late_write(uint64_t client_id) {
+  bool has_fenced_late_write(const history::Operation& failed) {
     return std::ranges::any_of(cluster_.get_history(), [&](const history::Operation& operation) {
-      return operation.client_id() == client_id &&
+      return operation.client_id() == failed.client_id() && operation.file_id() == failed.file_id() &&
              history::find_error_code(operation.outcome()) == ErrorCode::kWriteFenced &&
              Duration(operation.return_time() - operation.invoke_time()) >=
                  4 * configuration_.cluster.client.handle_renewal_interval;
@@ -162,7 +162,7 @@ class SeedRun {
     for (const history::Operation& operation : cluster_.get_history()) {
       const std::optional<ErrorCode> code = history::find_error_code(operation.outcome());
       const bool is_disk_error = code == ErrorCode::kNoSpace || code == ErrorCode::kIoError;
-      const bool is_fenced_early = code == ErrorCode::kWriteFenced && !has_fenced_late_write(operation.client_id());
+      const bool is_fenced_early = code == ErrorCode::kWriteFenced && !has_fenced_late_write(operation);
       if (code != ErrorCode::kCorruption && !is_fenced_early && (!is_disk_error || has_injected_disk_faults_)) continue;
       return make_error(*code, "unexpected error: {}", history::format_operation(operation));
     }
