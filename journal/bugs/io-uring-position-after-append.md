@@ -13,7 +13,7 @@ Status: open
 - **Remainder:** the position is too low, and the write there fails.
 - **Withdrawn refusal** (`f54cc88`): failing the first write too. The request does not tell whether io_uring uses the position, so valid writes at explicit offsets failed.
 - **Tests:** `test_mount_asynchronous_writes.py`; `test_mount_write_completion.py::test_io_uring_advances_the_position_after_o_append_is_cleared`
-  is an expected failure.
+  is an expected failure, with and without `O_DIRECT`.
 - **Cost:** on such a descriptor, those callers cannot repeat an offset on purpose. That includes each program outside the mount's PID
   namespace, so the mount refuses nothing where the kernel is not affected.
 

@@ -151,7 +151,7 @@ def transfer_with_io_uring(opcode, descriptor, buffer, offset=-1, flags=0):
 
 def write_twice_with_io_uring(path, flags):
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | flags), "wb") as file:
-        fcntl.fcntl(file, fcntl.F_SETFL, 0)
+        fcntl.fcntl(file, fcntl.F_SETFL, flags & ~os.O_APPEND)
         return [transfer_with_io_uring(IORING_OP_WRITE, file.fileno(), ctypes.create_string_buffer(data, 3))
                 for data in (b"aaa", b"bbb")]
 
@@ -164,8 +164,9 @@ def test_io_uring_advances_the_position(directories):
             assert (transfer_with_io_uring(IORING_OP_READ, file.fileno(), buffer), buffer.raw) == (3, expected)
 
 
-def test_io_uring_advances_the_position_after_o_append_is_cleared(directories):
-    results = write_twice_with_io_uring(directories[0] / "file", os.O_APPEND)
+@pytest.mark.parametrize("flags", [os.O_APPEND, os.O_APPEND | os.O_DIRECT], ids=["buffered", "direct"])
+def test_io_uring_advances_the_position_after_o_append_is_cleared(directories, flags):
+    results = write_twice_with_io_uring(directories[0] / "file", flags)
     assert (results, (directories[1] / "file").read_bytes()) in [([3, 3], b"aaabbb"), ([3, -errno.EOPNOTSUPP], b"aaa")]
     with expect_failure("io-uring-position-after-append", is_intermittent=True):
         assert (directories[1] / "file").read_bytes() == b"aaabbb"
