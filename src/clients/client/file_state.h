@@ -41,7 +41,8 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Result<BufferList>> read(uint64_t offset, size_t length, uint64_t readahead_bytes);
   // An absent `offset` appends. For `byte_mask`, see WriteProperties. A write that `requires_delegation` is retained.
   Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask,
-                            proto::PrivilegeRemoval privilege_removal, bool requires_delegation);
+                            proto::PrivilegeRemoval privilege_removal, bool requires_delegation,
+                            std::optional<Timestamp> write_time);
   // Whether this client has created or changed the file, after which the home records the changes of all others.
   bool has_own_change() { return table_.written_versions_.find(file_id_) != nullptr; }
   // Makes the waiting calls of buffer_write() check the buffer space again.

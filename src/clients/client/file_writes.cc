@@ -24,7 +24,8 @@ Task<> collect_held_writes(FileObserver& observer, Future<bool> has_ended) {
 }  // namespace
 
 Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask,
-                                     proto::PrivilegeRemoval privilege_removal, bool requires_delegation) {
+                                     proto::PrivilegeRemoval privilege_removal, bool requires_delegation,
+                                     std::optional<Timestamp> write_time) {
   if (offset && *offset > kMaximumFileBytes - data.size()) {
     co_return make_error(ErrorCode::kFileTooLarge, "offset={} and length={} exceed the maximum file size", *offset,
                          data.size());
@@ -47,9 +48,12 @@ Task<Status> FileState::buffer_write(std::optional<uint64_t> offset, Buffer data
     HLFS_CO_TRY(take_error_since(error_count));
     if (locks_.is_lost()) co_return make_lock_lost_error();
     table_.buffered_bytes_ -= writes_.get_byte_count();
-    const WriteProperties properties{
-        locks_.holds_lock(), clock.generate_timestamp(),          std::exchange(byte_mask, {}),
-        privilege_removal,   /*is_retained=*/requires_delegation, fence};
+    const WriteProperties properties{locks_.holds_lock(),
+                                     write_time.value_or(clock.generate_timestamp()),
+                                     std::exchange(byte_mask, {}),
+                                     privilege_removal,
+                                     /*is_retained=*/requires_delegation,
+                                     fence};
     if (!has_writes()) table_.written_file_ids_.insert(file_id_);
     const size_t length = writes_.add_write(offset, data, properties);
     table_.buffered_bytes_ += writes_.get_byte_count();

@@ -97,13 +97,14 @@ Task<Result<BufferList>> OpenFile::read_buffers(uint64_t offset, size_t length) 
   return file_->read(offset, length, update_readahead(offset, length));
 }
 
-Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask) {
+Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask,
+                                    std::optional<Timestamp> write_time) {
   HLFS_CO_TRY(take_write_error());
   has_written_ = true;
   const proto::PrivilegeRemoval removal = byte_mask.empty() ? privilege_removal_ : proto::PRIVILEGE_REMOVAL_NONE;
   const bool must_be_recallable = requires_delegation_ && byte_mask.empty();
-  const Status status =
-      co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal, requires_delegation_);
+  const Status status = co_await file_->buffer_write(offset, std::move(data), std::move(byte_mask), removal,
+                                                     requires_delegation_, write_time);
   // Without a delegation, only a committed change makes the home record the changes that would fence this write.
   const bool needs_commit = status && (requires_delegation_ ? must_be_recallable && !file_->holds_delegation()
                                                             : offset && !file_->has_own_change());
@@ -112,13 +113,17 @@ Task<Status> OpenFile::buffer_write(std::optional<uint64_t> offset, Buffer data,
   co_return status;
 }
 
-Task<Status> OpenFile::write(uint64_t offset, Buffer data) { return buffer_write(offset, std::move(data), {}); }
-
-Task<Status> OpenFile::write_masked(uint64_t offset, Buffer data, std::string byte_mask) {
-  return buffer_write(offset, std::move(data), std::move(byte_mask));
+Task<Status> OpenFile::write(uint64_t offset, Buffer data, std::optional<Timestamp> write_time) {
+  return buffer_write(offset, std::move(data), {}, write_time);
 }
 
-Task<Status> OpenFile::append(Buffer data) { return buffer_write(std::nullopt, std::move(data), {}); }
+Task<Status> OpenFile::write_masked(uint64_t offset, Buffer data, std::string byte_mask) {
+  return buffer_write(offset, std::move(data), std::move(byte_mask), {});
+}
+
+Task<Status> OpenFile::append(Buffer data, std::optional<Timestamp> write_time) {
+  return buffer_write(std::nullopt, std::move(data), {}, write_time);
+}
 
 Status OpenFile::check_writable() {
   HLFS_TRY(take_write_error());

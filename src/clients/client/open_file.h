@@ -87,11 +87,12 @@ class OpenFile {
   // Buffers `data`, and waits only while the client's write buffer is full. May report the error of an earlier write.
   // A write that is over 10 s late replaces no later change of another client, and may then fail with kWriteFenced
   // (journal/write-fence.md). For that, a client's first write of an existing file needs a delegation, or a commit.
-  Task<Status> write(uint64_t offset, Buffer data);
+  // `write_time` is for a write that the caller has answered earlier, and stems from the client's HybridClock.
+  Task<Status> write(uint64_t offset, Buffer data, std::optional<Timestamp> write_time = {});
   // Writes only the bytes that `byte_mask` selects (common/byte_mask.h). `data` lies within one transfer block.
   Task<Status> write_masked(uint64_t offset, Buffer data, std::string byte_mask);
   // Buffers `data` for the end of the file, whose offset the home assigns. Up to kTransferBlockBytes stay contiguous.
-  Task<Status> append(Buffer data);
+  Task<Status> append(Buffer data, std::optional<Timestamp> write_time = {});
   // Reports the error with which a write would fail at once.
   Status check_writable();
   // Returns once all earlier writes are durable and visible, or with the latest error of a write since the handle was
@@ -126,7 +127,8 @@ class OpenFile {
 
  private:
   Status take_write_error();
-  Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask);
+  Task<Status> buffer_write(std::optional<uint64_t> offset, Buffer data, std::string byte_mask,
+                            std::optional<Timestamp> write_time);
   uint64_t update_readahead(uint64_t offset, size_t length);
 
   std::shared_ptr<FileState> file_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "client/buffer_list.h"
@@ -16,6 +17,11 @@ struct DividedAppend {
   bool is_continued_by(uint32_t next_thread_id, const SystemCall& next_call, uint64_t next_offset) const {
     return !has_ended.is_ready() && next_thread_id == thread_id && next_call == call &&
            next_offset == offset + data.size();
+  }
+
+  // Returns nothing if the call waits for its last part. Any other call may have returned before its parts are stored.
+  std::optional<Timestamp> get_write_time() const {
+    return data.size() < length ? std::optional(last_part_time) : std::nullopt;
   }
 
   // Returns once the parts are stored.
@@ -52,6 +58,7 @@ struct DividedAppend {
   bool has_unknown_length = false;  // `length` is then only a limit, and the call may have returned.
   bool was_read = false;
   std::string data;
+  Timestamp last_part_time = 0;
   Status status;
   Future<bool> has_ended;
   Future<bool> is_stored;

@@ -222,15 +222,16 @@ Task<Result<BufferList>> OpenFileTable::read_content(FileHandle& handle, uint64_
 }
 
 Task<Status> OpenFileTable::write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
-                                  TransferMode mode, ScopeGuard* reservation) {
+                                  TransferMode mode, ScopeGuard* reservation, std::optional<Timestamp> write_time) {
   const ByteRange range{offset, offset + data.size()};
-  HLFS_CO_TRY(co_await store_data(caller, handle, offset, std::move(data), flags, mode, reservation));
+  HLFS_CO_TRY(co_await store_data(caller, handle, offset, std::move(data), flags, mode, reservation, write_time));
   co_await handle.open_node.size_updater.prepare_extension(caller.thread_id, range);
   co_return {};
 }
 
 Task<Status> OpenFileTable::store_data(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags,
-                                       TransferMode mode, ScopeGuard* reservation) {
+                                       TransferMode mode, ScopeGuard* reservation,
+                                       std::optional<Timestamp> write_time) {
   confirm_page_cache(handle);
   OpenFile& file = *handle.file;
   set_writer(caller, file);
@@ -238,11 +239,12 @@ Task<Status> OpenFileTable::store_data(Caller caller, FileHandle& handle, uint64
   const uint64_t end_offset = offset + data.size();
   if (mode == TransferMode::kPageCache) {
     handle.open_node.has_cached_appends |= is_append;
-    HLFS_CO_TRY(
-        co_await handle.get_page_cache().write_through(caller.thread_id, file, offset, std::move(data), is_append));
+    HLFS_CO_TRY(co_await handle.get_page_cache().write_through(caller.thread_id, file, offset, std::move(data),
+                                                               is_append, write_time));
   } else {
     const ByteRange range = is_append ? ByteRange{offset} : ByteRange{offset, end_offset};
-    Task<Status> task = is_append ? file.append(std::move(data)) : file.write(offset, std::move(data));
+    Task<Status> task =
+        is_append ? file.append(std::move(data), write_time) : file.write(offset, std::move(data), write_time);
     HLFS_CO_TRY(co_await handle.get_page_cache().change_directly(range, std::move(task)));
   }
   if (handle.needs_commit(flags)) {

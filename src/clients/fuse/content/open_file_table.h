@@ -44,9 +44,9 @@ class OpenFileTable : private FileObserver {
   Task<Result<Attributes>> get_handle_attributes(uint32_t thread_id, FileHandle& handle);
   Task<Result<BufferList>> read(FileHandle& handle, uint64_t offset, size_t length,
                                 TransferMode mode = TransferMode::kPageCache, uint32_t thread_id = 0);
-  // Releases `reservation` before a synchronous write waits for the cluster.
+  // Releases `reservation` before a synchronous write waits for the cluster. For `write_time`, see OpenFile::write.
   Task<Status> write(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags, TransferMode mode,
-                     ScopeGuard* reservation = nullptr);
+                     ScopeGuard* reservation = nullptr, std::optional<Timestamp> write_time = {});
   // `mode` is that of fallocate(2).
   Task<Status> allocate(Caller caller, FileHandle& handle, int mode, uint64_t offset, uint64_t length);
   Task<Result<uint64_t>> seek(FileHandle& handle, uint64_t offset, SeekTarget target);
@@ -106,7 +106,7 @@ class OpenFileTable : private FileObserver {
                             TransferMode mode);
   // write() without the preparation of its reply.
   Task<Status> store_data(Caller caller, FileHandle& handle, uint64_t offset, Buffer data, int flags, TransferMode mode,
-                          ScopeGuard* reservation);
+                          ScopeGuard* reservation, std::optional<Timestamp> write_time = {});
   // Returns `flags` with the O_APPEND of the write of `call`, an io_submit, to which a request belongs.
   Task<Result<int>> apply_aio_flags(uint32_t thread_id, SystemCall call, FileHandle& handle, uint64_t offset,
                                     Buffer data, int flags);

@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include "fuse/content/open_file_table.h"
+#include "routing/router.h"
 
 namespace hlfs {
 namespace {
@@ -136,6 +137,7 @@ Task<Status> OpenFileTable::accept_write(Caller caller, FileHandle& handle, uint
     open_node.append_tasks.spawn(store_divided_append(caller, handle, flags, mode, std::move(reservation)));
   }
   append->data += data.get_view();
+  append->last_part_time = client_.get_router().get_clock().generate_timestamp();
   if (append->has_unknown_length && !may_continue) append->length = append->data.size();
   if (append->data.size() >= append->length) {
     // The position will not include this part.
@@ -260,7 +262,8 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
   scope.cancel_all();
   while (!status) {
     if (may_discard_parts(open_node) && is_being_killed(process_id)) co_return;
-    Task<Status> task = write(caller, handle, append->offset, Buffer(append->data), flags, mode, &reservation);
+    Task<Status> task = write(caller, handle, append->offset, Buffer(append->data), flags, mode, &reservation,
+                              append->get_write_time());
     scope.spawn(store_result(std::move(task), status, &append->store_ended));
     if (!status) co_await append->store_ended.wait();
     scope.cancel_all();

@@ -76,8 +76,8 @@ void PageCache::record_read(ByteRange range, const BufferList& data) {
   bases_.record_read(range, Buffer(std::move(content)));
 }
 
-Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64_t offset, Buffer data,
-                                      bool is_append) {
+Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64_t offset, Buffer data, bool is_append,
+                                      std::optional<Timestamp> write_time) {
   const ByteRange range{offset, offset + data.size()};
   // fuse_fill_write_pages unlocks the pages before the request, so they may have been dropped and read without the
   // data.
@@ -94,7 +94,8 @@ Task<Status> PageCache::write_through(uint32_t thread_id, OpenFile& file, uint64
   } else if (has_reader_and_writer()) {
     bases_.record_write(offset, data, dropped_foreign_count_);
   }
-  Task<Status> task = is_append ? file.append(std::move(data)) : file.write(offset, std::move(data));
+  Task<Status> task =
+      is_append ? file.append(std::move(data), write_time) : file.write(offset, std::move(data), write_time);
   const Status status = co_await task;
   ++write_count_;
   may_lack_data |= has_concurrent_read();

@@ -54,7 +54,8 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   uint64_t get_write_count() const { return write_count_; }
   void record_read(ByteRange range, const BufferList& data);
   // A write(2) that the kernel has copied into its pages at `offset`.
-  Task<Status> write_through(uint32_t thread_id, OpenFile& file, uint64_t offset, Buffer data, bool is_append);
+  Task<Status> write_through(uint32_t thread_id, OpenFile& file, uint64_t offset, Buffer data, bool is_append,
+                             std::optional<Timestamp> write_time);
   // Precedes the error reply to such a write, after which the kernel would keep `data` in its pages.
   Task<> drop_refused_write(uint64_t offset, Buffer data);
   // Pages that a mapping has modified.

@@ -2,7 +2,6 @@
 import fcntl
 import mmap
 import os
-from contextlib import nullcontext
 
 import pytest
 
@@ -78,8 +77,7 @@ def test_large_write_has_an_earlier_mtime_than_a_later_change(paths, directories
             later_file.write(b"x")
         late_count += paths[1].stat().st_mtime_ns > (directories[1] / "input").stat().st_mtime_ns
         paths[0].unlink()
-    with expect_failure("held-append-gets-late-mtime", is_intermittent=True) if mode == "ab" else nullcontext():
-        assert late_count == 0
+    assert late_count == 0
 
 
 @pytest.mark.parametrize("mode", ["wb", "ab"])
