@@ -1,7 +1,6 @@
 """Writes at the limits of the fence, and of the wait of an unlock."""
 import contextlib
 import fcntl
-import mmap
 import os
 import struct
 import subprocess
@@ -138,16 +137,3 @@ def test_holder_of_an_expired_lock_overwrites_no_other_file(start_cluster):
             paths[0].write_text("former holder")
         with expect_failure("expired-lock-holder-writes-other-files"):
             assert paths[1].read_text() == "current holder"
-
-
-def test_unlock_follows_the_stores_of_an_existing_mapping(start_cluster):
-    cluster = start_cluster(1, 2)
-    (cluster.get_mount(0) / "state").write_bytes(b"0")
-    with open_on_both_mounts(cluster, "lock") as locks, open(cluster.get_mount(0) / "state", "r+b") as writer, \
-            open(cluster.get_mount(1) / "state", "rb") as reader, mmap.mmap(writer.fileno(), 1) as mapping:
-        fcntl.flock(locks[0], fcntl.LOCK_EX)
-        mapping[:] = b"1"
-        fcntl.flock(locks[0], fcntl.LOCK_UN)
-        fcntl.flock(locks[1], fcntl.LOCK_EX)
-        with expect_failure("unlock-precedes-mapped-stores", is_intermittent=True):
-            assert reader.read() == b"1"

@@ -295,7 +295,10 @@ Task<> PageCache::drop_outdated_pages() {
 Task<> PageCache::drop_pages(ByteRange range) {
   if (reader_count_ == 0) co_return;  // The next open drops them.
   const uint64_t length = range.end == ByteRange().end ? 0 : range.end - range.begin;
+  const std::shared_ptr<PageCache> self = shared_from_this();
+  const uint64_t sequence = bases_.get_sequence();
   co_await context_.kernel_cache.invalidate_pages(node_id_, range.begin, length);
+  bases_.record_drop(range, sequence);
 }
 
 // A WRITE keeps a page locked only if it is not up to date (fuse_fill_write_pages), and then it need not be dropped. A
@@ -307,9 +310,7 @@ Task<> PageCache::drop_pages_unless_locked(ByteRange range) {
   if (cached->begin < last_page_offset) co_await drop_pages({cached->begin, last_page_offset});
   const Future<bool> is_dropped;
   context_.invalidations.spawn([](std::shared_ptr<PageCache> self, ByteRange pages, Future<bool> result) -> Task<> {
-    const uint64_t sequence = self->bases_.get_sequence();
     co_await self->drop_pages(pages);
-    self->bases_.record_drop(pages, sequence);
     result.set_value(true);
   }(shared_from_this(), {last_page_offset, cached->end}, is_dropped));
   do {
