@@ -21,8 +21,7 @@ the answers of the excluded voters. At most one disk is old.
 1. A leader or candidate that has a forgotten promise of that voter is not passive. So it answers, reports its term, and discards the promise.
 2. If the voter itself has led, each of its quorums had a second active voter, which answers with that term and those entries.
 3. Both hold for the configurations next to the reported one, since an excluded voter is passive in them too. A later configuration follows a commit, which by 2 an answer reveals.
-4. Two empty disks can hide a commit whose third copy is on an excluded voter. A voter that sees two lost logs therefore awaits all voters.
-   It also does [beside one empty disk](bugs/old-and-empty-disk-hide-commit.md), where that costs no promised availability.
+4. Two damaged disks can hide a commit whose third copy is on an excluded voter. A restart therefore awaits all voters [if an empty disk may be one of two](bugs/old-and-empty-disk-hide-commit.md).
 5. Two confirmed voters of three active ones intersect every quorum, so [their third member](bugs/returned-voter-gives-no-majority.md) may be unconfirmed.
 
 ## Options

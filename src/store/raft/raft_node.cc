@@ -103,7 +103,7 @@ proto::RaftMessage& RaftNode::add_message(ServerId receiver) {
 }
 
 std::vector<proto::RaftMessage> RaftNode::take_messages(Instant now) {
-  send_probes(now);
+  if (!has_leader()) send_probes(now);
   if (is_leader()) {
     start_requested_round(now);
     for (auto& [follower, progress] : get_leader_role().followers) send_appends(follower, progress, now);

@@ -32,20 +32,6 @@ bool is_obsolete(const proto::Configuration& configuration, uint64_t settled_ver
   return configuration.placement_version() < settled_version;
 }
 
-// Whether a commit by the only excluded voter, an empty one and one with an old disk would remain unnoticed. Without
-// those three, no leader could have been elected since. Beside two excluded voters, an empty one prevents every leader.
-bool may_miss_commit(const proto::Configuration& configuration, const std::map<ServerId, proto::ProbeReply>& reports,
-                     ServerId self, bool is_self_empty) {
-  const auto is_empty_active_voter = [&](uint32_t voter) {
-    if (contains_id(configuration.excluded_voters(), voter)) return false;
-    const auto report = reports.find(ServerId{voter});
-    return voter == self ? is_self_empty : report != reports.end() && report->second.is_empty();
-  };
-  return configuration.excluded_voters_size() == 1 &&
-         std::ranges::any_of(configuration.voters(), is_empty_active_voter) &&
-         std::ranges::none_of(reports, [](const auto& report) { return report.second.has_recent_leader(); });
-}
-
 }  // namespace
 
 RaftRecovery::RaftRecovery(ServerId self, const RaftOptions& options, const RaftPlacement& placement,
@@ -90,14 +76,26 @@ void RaftRecovery::record_contact(ServerId server) {
   if (!is_confirmed_ && contacts_.insert(server).second) request_probes();
 }
 
+// The sender may have restarted with a damaged disk between its two reports.
+proto::ProbeReply RaftRecovery::merge_reports(const proto::ProbeReply& previous, proto::ProbeReply latest) const {
+  if (has_skipped_excluded_voter_) {
+    // An entry that the sender has lost may be committed, with its third copy on that excluded voter.
+    LogPosition required = decode_position(previous.required());
+    if (latest.has_commit_bound()) required = std::min(required, decode_position(latest.commit_bound()));
+    if (required > decode_position(latest.required())) *latest.mutable_required() = encode_position(required);
+  }
+  if (previous.has_commit_bound() && !latest.has_commit_bound())
+    *latest.mutable_commit_bound() = previous.commit_bound();
+  return latest;
+}
+
 void RaftRecovery::record_report(ServerId sender, const proto::ProbeReply& report, Instant now) {
   report_times_[sender] = now;
-  if (is_confirmed_) {
-    if (reports_.contains(sender)) reports_[sender] = report;
-    return;
-  }
+  if (is_confirmed_ && !reports_.contains(sender)) return;
   const std::set<ServerId> known_voters = list_reported_voters(get_best_report());
-  reports_[sender] = report;
+  proto::ProbeReply& stored_report = reports_[sender];
+  stored_report = merge_reports(stored_report, report);
+  if (is_confirmed_) return;
   may_have_issued_lease_ |= report.has_recent_leader();
   record_settled_version(report.settled_version());
   if (!std::ranges::includes(known_voters, list_reported_voters(get_best_report()))) request_probes();
@@ -135,21 +133,33 @@ proto::ProbeReply RaftRecovery::get_best_report() const {
   return best;
 }
 
-// A committed entry may then have its only copy on an excluded voter.
-bool RaftRecovery::has_two_lost_logs(const proto::Configuration& configuration) const {
-  const auto has_lost_log = [this](uint32_t voter) {
+// Whether a committed entry may have its only copy on an excluded voter, because both active voters of its quorum have
+// lost it. That is assumed beside an empty disk if a second voter is unconfirmed, since its disk may be old.
+bool RaftRecovery::may_miss_commit(const proto::Configuration& configuration) const {
+  LogPosition stored = decode_position(describe_own_log_().last());
+  for (const auto& [server, report] : reports_) {
+    if (report.has_required()) stored = std::max(stored, decode_position(report.last()));
+  }
+  int unconfirmed_count = 0;
+  bool has_empty_voter = false;
+  for (const uint32_t voter : configuration.voters()) {
+    if (contains_id(configuration.excluded_voters(), voter)) continue;
     const auto report = reports_.find(ServerId{voter});
-    return voter == self_ ? is_rebuilding() : report != reports_.end() && report->second.is_rebuilding();
-  };
-  const auto is_active = [&](uint32_t voter) { return !contains_id(configuration.excluded_voters(), voter); };
-  return std::ranges::count_if(configuration.voters(),
-                               [&](uint32_t voter) { return is_active(voter) && has_lost_log(voter); }) >= 2;
+    if (voter != self_ && report == reports_.end()) continue;
+    if (voter == self_ || !report->second.has_commit_bound()) {
+      ++unconfirmed_count;
+      has_empty_voter |= voter == self_ ? is_empty() : report->second.is_empty();
+    } else if (decode_position(report->second.commit_bound()) > stored) {
+      return true;
+    }
+  }
+  return has_empty_voter && unconfirmed_count >= 2;
 }
 
 std::vector<ServerId> RaftRecovery::list_unanswered_voters() const {
   const proto::ProbeReply best = get_best_report();
   std::set<ServerId> voters = list_reported_voters(best);
-  if (!has_two_lost_logs(best.configuration()) && !may_miss_commit(best.configuration(), reports_, self_, is_empty())) {
+  if (!may_miss_commit(best.configuration())) {
     for (const uint32_t voter : best.configuration().excluded_voters()) voters.erase(ServerId{voter});
   }
   if (voters.empty() || is_obsolete(best.configuration(), settled_version_))
@@ -215,6 +225,7 @@ bool RaftRecovery::confirm_by_reports(Instant now) {
   if (contains_id(voters, self_) && !std::ranges::all_of(best.configuration().excluded_learners(), has_answered)) {
     count_event<"raft.recovered_without_excluded_learner">();
   }
+  has_skipped_excluded_voter_ = !std::ranges::all_of(best.configuration().excluded_voters(), has_answered);
   is_confirmed_ = true;
   return true;
 }

@@ -47,8 +47,6 @@ class RaftRecovery {
   // Whether the replica knows everything that it may have promised before its start.
   bool is_confirmed() const { return is_confirmed_; }
   bool is_empty() const { return !is_confirmed_ && !has_log_; }
-  // Whether it has started without a log, and may still lack entries that it has acknowledged before.
-  bool is_rebuilding() const { return !has_log_ && (!is_confirmed_ || !reports_.empty()); }
   bool may_have_issued_lease() const { return may_have_issued_lease_; }
   // The replica gives no confirmed vote to a candidate whose log ends before this position.
   LogPosition get_required_position() const;
@@ -93,7 +91,8 @@ class RaftRecovery {
 
  private:
   proto::ProbeReply get_best_report() const;
-  bool has_two_lost_logs(const proto::Configuration& configuration) const;
+  proto::ProbeReply merge_reports(const proto::ProbeReply& previous, proto::ProbeReply latest) const;
+  bool may_miss_commit(const proto::Configuration& configuration) const;
   std::vector<ServerId> list_unanswered_voters() const;
   LogPosition get_required_position(const proto::ProbeReply& report) const {
     return decode_position(has_lost_majority_ ? report.last() : report.required());
@@ -109,7 +108,8 @@ class RaftRecovery {
 
   bool has_log_;  // At the start, or by a bootstrap.
   bool is_confirmed_ = false;
-  bool has_lost_majority_ = false;  // A learner may then have the only copy of a committed entry.
+  bool has_skipped_excluded_voter_ = false;  // The confirmation lacked the report of an excluded voter.
+  bool has_lost_majority_ = false;           // A learner may then have the only copy of a committed entry.
   bool may_have_issued_lease_ = false;
   std::map<ServerId, proto::ProbeReply> reports_;  // Kept until the local log is as complete as all of them.
   std::map<ServerId, Instant> report_times_;

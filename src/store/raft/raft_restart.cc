@@ -104,9 +104,9 @@ bool RaftNode::accept_lost_voter(const std::vector<ServerId>& lost_servers) {
 }
 
 void RaftNode::send_probes(Instant now) {
-  if (has_leader()) return;
   for (const ServerId target : recovery_.take_probe_targets(now)) {
-    add_message(target).mutable_probe()->set_nonce(recovery_.get_nonce());
+    // A probe would make the leader discard the progress of this replica.
+    if (target != get_leader()) add_message(target).mutable_probe()->set_nonce(recovery_.get_nonce());
   }
 }
 
@@ -119,14 +119,17 @@ proto::ProbeReply RaftNode::describe_log() const {
 }
 
 void RaftNode::answer_probe(ServerId sender, const proto::Probe& probe, Instant now) {
-  peer_nonces_[sender] = probe.nonce();
+  const bool is_new_start = std::exchange(peer_nonces_[sender], probe.nonce()) != probe.nonce();
   // This replica may have been deleted and created again, which only the settled version reveals.
   if (is_recovering() && !placement_.is_known) return;
   proto::ProbeReply& reply = *add_message(sender).mutable_probe_reply();
   reply = describe_log();
   reply.set_nonce(probe.nonce());
   reply.set_is_empty(recovery_.is_empty());
-  reply.set_is_rebuilding(recovery_.is_rebuilding());
+  if (recovery_.is_confirmed()) {
+    *reply.mutable_commit_bound() =
+        encode_position(std::max(decode_position(reply.last()), recovery_.get_required_position()));
+  }
   reply.set_settled_version(recovery_.get_settled_version());
   // A learner cannot become a candidate, and no entry commits by its acknowledgment alone. A leader knows what its term
   // has committed, and commits nothing more by the sender's earlier acknowledgments.
@@ -138,6 +141,11 @@ void RaftNode::answer_probe(ServerId sender, const proto::Probe& probe, Instant 
   reply.set_has_recent_leader(is_leader() || (has_leader() && now < issued_lease_expiry_));
   if (FollowerProgress* progress = find_progress(sender)) record_follower_start(*progress, probe.nonce(), now);
   if (!recovery_.has_report(sender)) recovery_.record_contact(sender);
+  // The sender awaits the confirmation of this replica, whose reports may precede the exclusion of a voter.
+  if (is_new_start && recovery_.is_empty() && has_leader()) {
+    recovery_.request_probes();
+    send_probes(now);
+  }
 }
 
 void RaftNode::handle_during_recovery(proto::RaftMessage message) {

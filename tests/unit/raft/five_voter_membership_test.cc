@@ -206,6 +206,172 @@ TEST_F(RaftFiveVoterTest, EmptyAndOldDiskAwaitTheExcludedVoter) {
   EXPECT_TRUE(group_.get_node(expect_commit()).get_log().contains(position));
 }
 
+// Only servers 1, 2 and the excluded server 3 store an entry. Then server 1 loses its disk, and server 2 that entry.
+class RaftHiddenCommitTest : public RaftFiveVoterTest {
+ protected:
+  // Server 0 is paused, and still takes itself for the leader.
+  void commit_entry(Servers excluded_ids = {3}) {
+    exclude_servers(excluded_ids);
+    old_disk_ = group_.members[2].disk;
+    group_.members[0].is_paused = true;
+    set_isolated({0, 4});
+    set_isolated({3}, false);
+    for (const uint32_t id : {1, 2}) group_.get_node(id).set_membership_frozen(keeps_exclusion_);
+    const uint32_t leader = expect_commit();
+    index_ = group_.propose(leader, "acknowledged");
+    group_.run_for(200ms);
+    ASSERT_EQ(group_.get_node(leader).get_commit_index(), index_);
+    set_isolated({1, 2, 3});
+  }
+
+  void restart_with_empty_disk() {
+    group_.members[1].disk = {};
+    restart_servers({1});
+  }
+
+  void restart_with_old_disk() {
+    group_.members[2].disk = old_disk_;
+    restart_servers({2});
+  }
+
+  void restart_lagging_servers() {
+    group_.members[0].is_paused = false;
+    restart_servers({0, 4});
+  }
+
+  // Holds all other messages, so that no replica catches up.
+  void exchange_probes() {
+    group_.should_hold = [](const auto& message) { return !message.has_probe() && !message.has_probe_reply(); };
+    group_.run_for(3s);
+    group_.should_hold = {};
+  }
+
+  void expect_entry_after_return_of_server_3() {
+    group_.run_for(10s);
+    set_isolated({3}, false);
+    group_.run_for(4s);
+    // A passive voter leads only after an override.
+    if (keeps_exclusion_) {
+      for (auto& [id, member] : group_.members) member.node->force_recovery({ServerId{1}}, group_.now);
+    }
+    const RaftLog& log = group_.get_node(expect_commit()).get_log();
+    ASSERT_GE(log.get_last_index(), index_);
+    EXPECT_EQ(log.get_entry(index_).command(), "acknowledged");
+  }
+
+  bool keeps_exclusion_ = false;  // The entry precedes the end of the exclusion of server 3.
+  RaftNode::DurableState old_disk_;
+  LogIndex index_ = 0;
+};
+
+TEST_F(RaftHiddenCommitTest, EmptyDiskHearsTheExcludedVoterFirst) {
+  commit_entry();
+  restart_with_empty_disk();
+  restart_servers({3});
+  exchange_probes();
+  set_isolated({3});
+  restart_with_old_disk();
+  restart_lagging_servers();
+  expect_entry_after_return_of_server_3();
+}
+
+TEST_F(RaftHiddenCommitTest, DeposedLeaderResumes) {
+  commit_entry();
+  restart_with_empty_disk();
+  restart_with_old_disk();
+  group_.members[0].is_paused = false;
+  set_isolated({0, 4}, false);
+  ASSERT_TRUE(group_.get_node(0).is_leader());
+  expect_entry_after_return_of_server_3();
+}
+
+TEST_F(RaftHiddenCommitTest, OldDiskReturnsBeforeTheEmptyOneHasCaughtUp) {
+  keeps_exclusion_ = true;
+  commit_entry();
+  restart_with_empty_disk();
+  group_.members[0].is_paused = false;
+  set_isolated({0, 2, 4}, false);
+  exchange_probes();
+  ASSERT_TRUE(group_.get_node(1).is_confirmed());
+  restart_with_old_disk();
+  exchange_probes();
+  expect_entry_after_return_of_server_3();
+}
+
+TEST_F(RaftHiddenCommitTest, DiskIsEmptiedBeforeTheOldOneHasCaughtUp) {
+  keeps_exclusion_ = true;
+  commit_entry();
+  restart_with_old_disk();
+  group_.members[0].is_paused = false;
+  set_isolated({0, 1, 4}, false);
+  exchange_probes();
+  ASSERT_TRUE(group_.get_node(2).is_confirmed());
+  restart_with_empty_disk();
+  exchange_probes();
+  expect_entry_after_return_of_server_3();
+}
+
+TEST_F(RaftHiddenCommitTest, TwoVotersAreExcluded) {
+  keeps_exclusion_ = true;
+  commit_entry({3, 4});
+  restart_with_empty_disk();
+  restart_with_old_disk();
+  restart_lagging_servers();
+  expect_entry_after_return_of_server_3();
+}
+
+TEST_F(RaftHiddenCommitTest, OverrideEndsTheWait) {
+  keeps_exclusion_ = true;
+  commit_entry();
+  restart_with_empty_disk();
+  group_.members[0].is_paused = false;
+  set_isolated({0, 2, 4}, false);
+  exchange_probes();
+  restart_with_old_disk();
+  set_isolated({4});
+  exchange_probes();
+  EXPECT_THAT(group_.get_node(2).get_status(group_.now).unanswered_voters(), ElementsAre(3, 4));
+  for (const uint32_t id : {0, 1, 2}) group_.get_node(id).force_recovery({ServerId{3}, ServerId{4}}, group_.now);
+  expect_commit();
+}
+
+TEST_F(RaftFiveVoterTest, EmptiedDiskIsRebuiltBesideTwoExcludedVoters) {
+  exclude_servers({3, 4});
+  set_isolated({0});
+  group_.run_for(10s);
+  group_.members[0].disk = {};
+  restart_servers({0});
+  expect_commit();
+}
+
+// Server 3 has its answers from before the exclusion, and stays unconfirmed.
+TEST_F(RaftFiveVoterTest, RestartBesideRebuildThatPrecedesTheExclusion) {
+  set_isolated({4});
+  group_.members[3].disk = {};
+  group_.members[3].is_disk_stalled = true;
+  group_.should_hold = [](const auto& message) {
+    return message.receiver() == 3 && !message.append().entries().empty();
+  };
+  restart_servers({3});
+  group_.run_for(7s);
+  ASSERT_FALSE(group_.get_node(3).is_confirmed());
+  restart_servers({1});
+  group_.run_for(500ms);
+  EXPECT_TRUE(group_.get_node(1).is_confirmed());
+}
+
+TEST_F(RaftFiveVoterTest, LeaderRestartsBesideRebuildThatPrecedesTheExclusion) {
+  set_isolated({4});
+  group_.members[3].disk = {};
+  group_.members[3].is_disk_stalled = true;
+  restart_servers({3});
+  group_.run_for(7s);
+  set_isolated({0});
+  group_.run_for(10s);
+  restart_servers({0});
+  expect_commit();
+}
+
 TEST_F(RaftFiveVoterTest, LeaderRestartsBesideExcludedVoterAndEmptiedDisk) {
   exclude_servers({4});
   group_.members[3].disk = {};

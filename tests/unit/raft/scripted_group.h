@@ -24,6 +24,7 @@ class ScriptedGroup {
     std::deque<proto::LogWrite> pending_writes;
     bool is_disk_stalled = false;
     bool is_isolated = false;
+    bool is_paused = false;  // The node gets no tick.
   };
 
   // Bootstraps the voters 0 to `voter_count` - 1. Server 0 then leads.
@@ -93,7 +94,9 @@ class ScriptedGroup {
     for (const Instant end = now + duration; now < end;) {
       run_until_idle();
       now += options.tick_interval;
-      for (auto& [id, member] : members) member.node->tick(now);
+      for (auto& [id, member] : members) {
+        if (!member.is_paused) member.node->tick(now);
+      }
       run_until_idle();
     }
   }
