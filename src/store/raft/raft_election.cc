@@ -69,7 +69,7 @@ std::vector<ServerId> RaftNode::list_electors() const {
   return electors;
 }
 
-bool RaftNode::has_won_election(const CandidateRole& candidate) const {
+bool RaftNode::has_won_election(const CandidateRole& candidate, bool ignores_passive_state) const {
   QuorumCounter counter;
   for (const uint32_t voter : get_configuration().voters()) {
     const auto vote = candidate.votes.find(ServerId{voter});
@@ -77,12 +77,13 @@ bool RaftNode::has_won_election(const CandidateRole& candidate) const {
     if (voter == lost_voter_ && candidate.votes.size() > 1) {
       counter.add_voter(QuorumStatus::kConfirmed);
     } else {
+      const VoterState state = get_voter_state(ServerId{voter});
       counter.add_voter(vote == candidate.votes.end() ? QuorumStatus::kUncounted : vote->second,
-                        get_voter_state(ServerId{voter}));
+                        ignores_passive_state ? VoterState{.is_swapped = state.is_swapped} : state);
     }
   }
   // A restarted voter does not ask an excluded candidate whether it has voted for it.
-  return counter.has_quorum() && !is_passive(self_);
+  return counter.has_quorum() && (ignores_passive_state || !get_voter_state(self_).is_passive);
 }
 
 void RaftNode::request_votes(const CandidateRole& candidate) {
@@ -99,7 +100,8 @@ void RaftNode::request_votes(const CandidateRole& candidate) {
 
 void RaftNode::count_votes(Instant now) {
   const CandidateRole& candidate = std::get<CandidateRole>(role_);
-  if (!has_won_election(candidate)) return;
+  // An unconfirmed passive voter can complete a quorum only without the override.
+  if (!has_won_election(candidate, ignores_passive_state_) && !has_won_election(candidate, false)) return;
   if (candidate.is_pre_vote) {
     start_election(/*is_transfer=*/false, now);
   } else if (durable_term_ == term_) {

@@ -19,7 +19,7 @@ void RaftNode::become_leader(Instant now) {
   for (auto& [follower, progress] : leader.followers) record_follower_start(progress, peer_nonces_[follower], now);
   leader.term_start_index = leader.sampled_commit_index = leader.catch_up_index = propose({});
   if (std::exchange(lost_voter_, {})) promote_elector(candidate);
-  if (std::exchange(ignores_passive_state_, false)) activate_voters();
+  if (std::exchange(ignores_passive_state_, false) && has_won_election(candidate, true)) activate_voters();
   release_entries();
   leader.next_sample_time = now + options_.heartbeat_interval;
   leader.quorum_deadline = now + options_.lease_duration + options_.election_jitter;

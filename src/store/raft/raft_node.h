@@ -222,12 +222,11 @@ class RaftNode {
   void truncate_log_after(LogIndex index);
   void describe_followers(proto::ReplicaStatus& status, Instant now) const;
   const proto::Configuration& get_configuration() const { return log_.get_latest_configuration(); }
-  bool is_passive(ServerId voter) const {
-    return !ignores_passive_state_ && contains_id(get_configuration().passive_voters(), voter);
-  }
+  bool is_passive(ServerId voter) const { return !ignores_passive_state_ && get_voter_state(voter).is_passive; }
   VoterState get_voter_state(ServerId voter) const {
-    return {is_passive(voter), contains_id(get_configuration().swapped_voters(), voter),
-            !is_passive(voter) || !has_fixed_active_voters(get_configuration())};
+    const bool is_passive = contains_id(get_configuration().passive_voters(), voter);
+    return {is_passive, contains_id(get_configuration().swapped_voters(), voter),
+            !is_passive || !has_fixed_active_voters(get_configuration())};
   }
   Duration generate_duration(Duration maximum) { return Duration(random_() % (maximum.count() + 1)); }
 
@@ -257,7 +256,7 @@ class RaftNode {
   void start_pre_vote(Instant now);
   void start_election(bool is_transfer, Instant now);
   std::vector<ServerId> list_electors() const;
-  bool has_won_election(const CandidateRole& candidate) const;
+  bool has_won_election(const CandidateRole& candidate, bool ignores_passive_state) const;
   void request_votes(const CandidateRole& candidate);
   void count_votes(Instant now);
   void handle_vote_request(const proto::RaftMessage& message, Instant now);

@@ -395,6 +395,17 @@ TEST_F(RaftFiveVoterTest, OverrideContinuesWithPassiveVoters) {
   EXPECT_EQ(group_.get_node(expect_commit()).get_log().get_entry(index).command(), "acknowledged");
 }
 
+TEST_F(RaftFiveVoterTest, ExcludedVoterReplacesAThirdFailedOneAfterAnOverrideWithoutMajority) {
+  exclude_servers({3, 4});
+  set_isolated({2});
+  group_.run_for(10s);
+  for (const uint32_t id : {0, 1})
+    group_.get_node(id).force_recovery({ServerId{2}, ServerId{3}, ServerId{4}}, group_.now);
+  group_.run_for(10s);
+  restart_servers({4});
+  expect_commit();
+}
+
 TEST_F(RaftFiveVoterTest, NewVoterReplacesTheLeavingOneOfItsDomain) {
   start_replacement();
   group_.run_for(3s);
