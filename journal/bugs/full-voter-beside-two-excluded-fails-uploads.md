@@ -14,6 +14,6 @@ that two voters store, and the full voter reports that it may lack blobs, as a m
 
 **Cost.** Such content has two copies until a voter returns or has space. Moves still need three.
 
-**Not covered.** A third voter whose blob disk has failed or hangs, which is a third failed server. Uploads wait then. Accepting two copies there would stop the log at a blob holder, and with it all other changes.
+**Not covered.** A third voter whose [blob disk has failed or hangs](failed-blob-disk-beside-two-excluded-blocks-uploads.md).
 
 **Test.** `BlobCopiesTest.Full{Leader,Holder,MetadataMember}BesideTwoExcludedVotersFailsNoWrite`.

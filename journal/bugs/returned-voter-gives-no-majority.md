@@ -17,8 +17,6 @@ one promotes a learner or the latest has removed a voter. `has_fixed_active_vote
 A second tester model blocked shards by starting the excluded voter within 1 s of the third failure. The leader still led, and ended that exclusion, so the voter no longer counted.
 Beside two exclusions, one now ends only after its voter is confirmed (`ExcludedVoterThatReturnsAtOnceReplacesAThirdFailedOne`).
 
-**Not covered.** While the group has a learner, the missing voter may have promoted it, and committed with it and the two excluded voters. Only the restarted disk would know.
-Requiring three of four active voters in a swap would close that, but lets two failures block a swap that tolerates them now. The group therefore waits for a fourth voter.
-So it does if an active voter has restarted too, whose disk may be the old one.
+**Not covered.** The group waits for a fourth voter [while it has a learner](returned-voter-waits-during-move.md), or if an active voter has restarted too, whose disk may be the old one.
 
 **Test.** `RaftFiveVoterTest.RestartedExcludedVoterReplacesAThirdFailedOne`; the two tests after it cover the limits.
