@@ -13,7 +13,7 @@ before each name, and before that directory is locked. The mount can delay it, a
 |---|---|---|---|
 | [directory-lock-is-local](bugs/directory-lock-is-local.md) | The lock of a directory causes no request | `fs/fuse/dir.c`: `fuse_dir_operations`; `fs/locks.c`: `flock`, `vfs_lock_file` | **Confirmed by a second model** |
 | [getcwd-on-a-late-mount](bugs/getcwd-on-a-late-mount.md) | `getcwd` can be neither delayed nor refused | `fs/d_path.c`: `getcwd` | **Confirmed by a second model** for a paused mount. One that runs but is cut off could unhash its entries, which turns the former path into `ENOENT`, also for directories that have not moved |
-| [new-owner-refused-on-descriptor](bugs/new-owner-refused-on-descriptor.md) | The owner's check precedes every request, and no notification stores an owner | `fs/open.c`: `chmod_common`; `fs/attr.c`: `may_setattr`, `setattr_prepare`; `fs/fuse/dir.c`: `fuse_do_setattr`; `fs/fuse/dev.c`: `fuse_notify` | **Confirmed by a second model** for a paused mount with `default_permissions`. `futimens` without explicit times is an exception: it refreshes the attributes. That the home misses a running mount is a cost decision, without a proof |
+| [new-owner-refused-on-descriptor](bugs/new-owner-refused-on-descriptor.md) | The owner's check precedes every request, and no notification stores an owner | `fs/open.c`: `chmod_common`; `fs/attr.c`: `may_setattr`, `setattr_prepare`; `fs/fuse/dir.c`: `fuse_do_setattr`; `fs/fuse/dev.c`: `fuse_notify` | **Confirmed by a second model** for a paused mount with `default_permissions`. `futimens` without explicit times is an exception: it refreshes the attributes. The cases of a create and of a preceding write are **fixed**. That the home misses a running mount after a failover, a move or two later accesses is a cost decision, without a proof |
 | [unreadable-append](bugs/unreadable-append.md) | `RWF_APPEND` sends the request of a `pwrite` | `fs/fuse/file.c`: `fuse_write_flags`, `fuse_cache_write_iter`, `fuse_direct_write_iter`; `fs/read_write.c`: `generic_write_checks_count` | **Confirmed by a second model** for the overwrite. The interleaving has no proof, and its fix, to hold every part until the inode's lock is free, was not tried |
 | [direct-read-into-mapping-is-lost](bugs/direct-read-into-mapping-is-lost.md) | Another mount's change must drop the pinned page, because a store notification would overwrite mapped stores | `mm/truncate.c`: `invalidate_complete_folio2`; `fs/fuse/dev.c`: `fuse_notify_store`, `fuse_copy_page`, `fuse_retrieve` | **Refuted** for another mount's change. An invalidation does remove a pinned page, but `FUSE_NOTIFY_STORE` replaces only the given bytes and keeps the page. Observed: the direct read, a mapped store and the foreign byte all survived in one page; an invalidation lost the read. Fix: store the bytes that differ from the page's base, and update the base. A concurrent local change of those same bytes needs an order. Collecting stores still drops their page |
 | [link-of-replaced-name-gets-enoent](bugs/link-of-replaced-name-gets-enoent.md) | Without thread ids, keeping the link count above 0 loses `IN_DELETE_SELF` | `fs/namei.c`: `do_linkat`, `vfs_link`; `fs/dcache.c`: `d_delete`, `dentry_unlink_inode`; `fs/fuse/dir.c`: `fuse_reverse_inval_entry` | **Refuted.** The count is checked without a request, but the event can be delivered later. Fix: keep the count, then resolve the node under a temporary name and send `FUSE_NOTIFY_DELETE` for it. Observed: no event at the unlink, and one after the notification. The delay needs a timeout, so a link that stalls for longer still fails. The failures of readable calls have no known cause |

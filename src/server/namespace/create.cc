@@ -111,6 +111,10 @@ Task<Status> handle_create(NamespaceShard& shard, Request& request) {
   change_entry(shard, request.rows, address, &entry, request.get_time());
   const bool gets_lease = inode.is_directory() && message.requests_lease();
   if (gets_lease) shard.accesses.record_access(make_subject(SubjectKind::kLease, file_id), request.message);
+  // The creator may keep the file open; see announce_owner_change.
+  if (inode.get_attributes().type() == proto::FILE_TYPE_REGULAR && content.empty()) {
+    shard.accesses.record_access(make_subject(SubjectKind::kFile, file_id), request.message);
+  }
   request.reply.mutable_attributes()->Swap(&inode.get_attributes());
   request.propose_outcome();
   // After the commit, because the recorded reply must not carry a lease.

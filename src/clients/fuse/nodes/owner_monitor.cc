@@ -18,7 +18,14 @@ Task<bool> OwnerMonitor::update_owner(FileId file_id) {
   for (const Node* node : nodes_.find_nodes(file_id)) {
     if (has_outdated_owner(*node)) node_ids.push_back(node->id);
   }
-  for (const NodeId node_id : node_ids) co_await refresh_owner(node_id);
+  // The kernel discards a refresh that overlaps an invalidation, as after a write of the same client.
+  constexpr int kMaximumAttemptCount = 16;
+  for (const NodeId node_id : node_ids) {
+    for (int attempt_count = 0; attempt_count < kMaximumAttemptCount; ++attempt_count) {
+      co_await refresh_owner(node_id);
+      if (const Node* node = nodes_.find_node(node_id); node == nullptr || !node->permissions.has_changed()) break;
+    }
+  }
   co_return true;
 }
 

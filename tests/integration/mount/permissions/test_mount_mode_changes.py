@@ -94,6 +94,21 @@ def test_new_owner_changes_the_mode_through_an_older_descriptor(directories, cre
     assert get_mode("file") == 0o600
 
 
+@pytest.mark.parametrize("is_written", [False, True])
+@pytest.mark.parametrize("access_mode", [os.O_RDONLY, os.O_WRONLY, os.O_RDWR])
+def test_new_owner_changes_the_mode_through_the_descriptor_of_a_create(directories, access_mode, is_written):
+    for name in map(str, range(20)):
+        start_time = time.monotonic()
+        with open(os.open(name, os.O_CREAT | access_mode), "rb", 0) as file:
+            with open(directories[1] / name, "wb", 0) as remote_file:
+                remote_file.write(b"x" * is_written)
+                os.fchown(remote_file.fileno(), OTHER, OTHER)
+            may_be_late = time.monotonic() - start_time >= 0.25
+            late_mount = expect_failure("new-owner-refused-on-descriptor", errno.EPERM, is_intermittent=True)
+            with late_mount if may_be_late else contextlib.nullcontext(), switch_user(OTHER):
+                os.fchmod(file.fileno(), 0o600)
+
+
 def test_new_owner_changes_the_mode_on_a_mount_that_was_paused(mounted_cluster, directories):
     create_file("file", 0o644)
     with open("file", "rb") as file:
