@@ -276,9 +276,12 @@ Result<bool> FileSynchronizer::select_update(const LinkGroup& group, LinkCandida
     // Both files have names outside their trees, like a reference whose runs are synced one by one. A copy could lose
     // those links. They could also be another file's, which must not become more accessible.
     candidate.needs_comparison = true;
+    // The source's other names may instead be those that this pass has deferred, or has failed to read.
+    candidate.is_deferred = run_.has_deferred_paths();
     const bool has_other_owner = metadata.user_id.value_or(target.user_id()) != target.user_id() ||
                                  metadata.group_id.value_or(target.group_id()) != target.group_id();
-    candidate.has_other_metadata = is_revert() || (metadata.mode & ~target.mode()) != 0 || has_other_owner;
+    candidate.has_other_metadata =
+        is_revert() || run_.may_lack_files() || (metadata.mode & ~target.mode()) != 0 || has_other_owner;
     const uint32_t granted_mode = has_other_owner ? restrict_mode_for_any_group(metadata.mode) : metadata.mode;
     const bool has_other_reader = has_other_owner && (granted_mode & S_IROTH) == 0;
     candidate.is_more_accessible = candidate.has_other_metadata &&
@@ -316,6 +319,7 @@ void FileSynchronizer::count_target_names() {
 void FileSynchronizer::apply_group(LinkGroup group) {
   if (run_.is_stopped()) return;
   const LinkCandidate* kept = group.find_candidate();
+  if (kept != nullptr && kept->is_deferred) return;
   std::vector<std::pair<SyncName, std::optional<FileIdentity>>> copies;
   for (LinkCandidate& candidate : group.candidates) {
     if (&candidate == kept) continue;

@@ -22,6 +22,7 @@ struct LinkCandidate {
   // Set with kUsable.
   std::unique_ptr<FileMetadata> update;
   bool has_other_metadata = false;                // It needs an update that its names outside the target do not allow.
+  bool is_deferred = false;                       // Only the second pass can decide about that update.
   bool is_more_accessible = false;                // That metadata lets somebody read it who cannot read the source.
   std::optional<Timestamp> compared_change_time;  // Of the source, if a change time has caused a content comparison.
 

@@ -17,6 +17,11 @@ bool SyncRun::defer_replacement(const SyncName& name) {
   return defers_replacements;
 }
 
+bool SyncRun::has_deferred_paths() {
+  const std::lock_guard lock(mutex_);
+  return !deferred_paths.empty();
+}
+
 void SyncRun::add_respelled_name(const SyncName& name) {
   const std::lock_guard lock(mutex_);
   respelled_paths_.insert(name.make_paths().source);

@@ -74,6 +74,7 @@ class SyncRun {
   bool may_lack_files() const { return has_failed_copy_ || has_source_changed; }
   // Returns whether an entry must keep its type in this pass, which then needs a second one.
   bool defer_replacement(const SyncName& name);
+  bool has_deferred_paths();
   // For a new `name` that equals an extra entry's in another case. Only the deletion of that can end its kExists.
   void add_respelled_name(const SyncName& name);
 

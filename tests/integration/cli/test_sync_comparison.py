@@ -142,6 +142,24 @@ def test_sync_keeps_a_link_that_leaves_both_trees(sync, mode, expected):  # noqa
     assert all((sync.target / name / "genome").samefile(outside) for name in ("references", "runs/1"))
 
 
+@pytest.mark.parametrize("options", [["--delete"], []])
+@pytest.mark.parametrize("new_name", ["empty", "fifo/name"])
+def test_sync_changes_no_outside_file_if_a_new_link_changes_a_type(sync, new_name, options):  # noqa: F811
+    sync.run()
+    outside = sync.target.with_name("outside")
+    os.link(sync.target / "references/genome", outside)
+    former_mode = outside.stat().st_mode
+    (sync.source / "empty").rmdir()
+    (sync.source / "fifo").unlink()
+    (sync.source / "fifo").mkdir()
+    os.link(sync.source / "references/genome", sync.source / new_name)
+    (sync.source / new_name).chmod(0o600)
+    assert sync.run(*options, check=False).returncode == (0 if options else 1)
+    sync.run("--delete")
+    sync.check_trees()
+    assert outside.stat().st_mode == former_mode
+
+
 def test_sync_compares_only_the_data_of_a_sparse_file(sync):  # noqa: F811
     os.truncate(sync.source / "sparse", 1 << 40)
     sync.run()
