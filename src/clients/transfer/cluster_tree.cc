@@ -304,7 +304,8 @@ class ClusterTree final : public FileTree {
     if (has_error(status, ErrorCode::kUnexpectedFile)) return make_replaced_target_error();
     if (!is_missing(status)) return status;
     // If the file still has its name, its directory has moved.
-    return get_child_entries(directory, {&entry.name, 1}).front() ? make_moved_directory_error() : status;
+    const Result<TreeEntry> current = get_child_entries(directory, {&entry.name, 1}).front();
+    return current && current->get_identity() == identity ? make_moved_directory_error() : status;
   }
 
   Status unlink(const TargetPath& target) override {

@@ -1,4 +1,5 @@
 """What `hlfs sync --delete` must not remove, and when it removes the rest."""
+import concurrent.futures
 import contextlib
 import os
 import shutil
@@ -452,3 +453,22 @@ def test_sync_without_parts_removes_the_records_of_parts(sync):  # noqa: F811
     sync.run("--part", "2/3")
     sync.run()
     sync.check_trees()
+
+
+@pytest.mark.parametrize("new_type", ["directory", "file"])
+def test_concurrent_parts_replace_entries_that_have_changed_their_type(sync, new_type):  # noqa: F811
+    def create_entries(is_directory):
+        for path in (sync.source / f"entry{index}" for index in range(50)):
+            if path.exists():
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+            if is_directory:
+                path.mkdir()
+            (path / "file" if is_directory else path).write_text("content")
+
+    for _ in range(4):
+        create_entries(new_type != "directory")
+        sync.run("--delete")
+        create_entries(new_type == "directory")
+        with concurrent.futures.ThreadPoolExecutor(3) as executor:
+            list(executor.map(lambda number: sync.run("--delete", "--part", f"{number}/3"), (1, 2, 3)))
+        sync.check_trees()
