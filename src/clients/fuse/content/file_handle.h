@@ -20,7 +20,9 @@ struct OpenNode {
   OpenNode(PageCache::Context& context, Node& node, const OpenFile& file)
       : node(node),
         page_cache(std::make_shared<PageCache>(context, node.id)),
-        size_updater(context, node, *page_cache, file, divided_append) {}
+        size_updater(context, node, *page_cache, file, divided_append) {
+    page_cache->set_file(size_updater.get_file());
+  }
 
   Task<> wait_for_divided_append() const {
     if (divided_append) co_await divided_append->is_stored.get_value();

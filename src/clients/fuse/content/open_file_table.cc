@@ -88,7 +88,8 @@ Task<> OpenFileTable::drop_outdated_pages(FileId file_id) {
   if (open_node == nullptr) co_return;
   const std::shared_ptr<PageCache> page_cache = open_node->page_cache;
   const ScopeGuard recall = truncations_.register_recall(file_id);
-  if (open_node->size_updater.get_file()->get_changes().has_unclassified_version()) co_await page_cache->drop_pages({});
+  if (open_node->size_updater.get_file()->get_changes().has_unclassified_version())
+    co_await page_cache->drop_foreign_changes();
   co_await page_cache->drop_outdated_pages();
   co_await update_mapped_size(file_id);
 }
@@ -124,6 +125,7 @@ Task<bool> OpenFileTable::may_keep_mapped_pages(FileId file_id) {
 
 Task<FileHandle*> OpenFileTable::open_handle(Node& node, std::unique_ptr<OpenFile> file, int flags,
                                              uint32_t thread_id) {
+  if ((flags & O_DIRECT) != 0) page_context_.direct_readers.record_use(thread_id);
   const bool keeps_mapped_pages = co_await may_keep_mapped_pages(node.file_id);
   FileHandle* handle = add_handle(node, std::move(file), flags);
   handle->keeps_page_cache |= keeps_mapped_pages;
@@ -180,7 +182,7 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
   ++handle.open_node.started_read_count;
   const ScopeGuard on_end([&handle] { ++handle.open_node.finished_read_count; });
   if (mode == TransferMode::kDirect) {
-    page_context_.direct_read_time = get_time();
+    page_context_.direct_readers.record_use(thread_id);
     // A write that ends at an invalid address returns before it is stored.
     const std::shared_ptr<DividedAppend> append = handle.open_node.divided_append;
     if (append) co_await run_with_timeout(client_.get_runtime(), kDeadlockTimeout, append->has_ended.get_value());
@@ -188,7 +190,7 @@ Task<Result<BufferList>> OpenFileTable::read(FileHandle& handle, uint64_t offset
     co_return co_await read_content(handle, offset, length);
   }
   PageCache& page_cache = handle.get_page_cache();
-  page_cache.begin_read(thread_id, {offset, offset + length});
+  const ScopeGuard running_read = page_cache.begin_read(thread_id, {offset, offset + length});
   std::optional<uint64_t> write_count = page_cache.get_write_count();
   SizeUpdater& size_updater = handle.open_node.size_updater;
   uint64_t failure_limit = size_updater.get_failed_lowering_count() + kMaximumFailedLoweringCount;
@@ -311,7 +313,6 @@ FileHandle* OpenFileTable::add_handle(Node& node, std::unique_ptr<OpenFile> file
   HLFS_CHECK(&open_node->node == &node, "file_id={} is open through two nodes", node.file_id);
   auto handle = std::make_unique<FileHandle>(*open_node, std::move(file), get_time(), flags & O_ACCMODE);
   handle->bypasses_page_cache = should_bypass_page_cache(flags);
-  if ((flags & O_DIRECT) != 0) page_context_.direct_read_time = get_time();
   if (!handle->bypasses_page_cache) {
     PageCache& page_cache = handle->get_page_cache();
     // The kernel would drop the pages at an unknown time, so each further open would have to drop them too.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/inode_number.h"
 #include "client/session.h"
 #include "common/byte_mask.h"
 #include "common/event_counter.h"
@@ -22,7 +23,6 @@ constexpr int kMaximumQueuePollCount = 64;
 // An invalidation writes back one page at a time. A commit for each would take minutes for a large mapping.
 constexpr uint32_t kMaximumSerialCommitCount = 16;
 constexpr Duration kSerialPageInterval = 100ms;
-constexpr Duration kDirectReadRetention = 10min;
 
 }  // namespace
 
@@ -62,10 +62,16 @@ Task<> PageCache::drop_older_pages() {
 
 void PageCache::record_close(int access_mode) { has_closed_descriptor_ |= access_mode == O_RDWR; }
 
-void PageCache::begin_read(uint32_t thread_id, ByteRange range) {
-  if (!has_reader_and_writer()) return;
-  if (recent_reads_.size() == kMaximumRecentReadCount) recent_reads_ = {RecentRead()};
-  recent_reads_.push_back({thread_id, range});
+ScopeGuard PageCache::begin_read(uint32_t thread_id, ByteRange range) {
+  if (has_reader_and_writer()) {
+    if (recent_reads_.size() == kMaximumRecentReadCount) recent_reads_ = {RecentRead()};
+    recent_reads_.push_back({thread_id, range});
+  }
+  running_reads_.insert(++read_count_);
+  return ScopeGuard([this, index = read_count_] {
+    running_reads_.erase(index);
+    read_finished_.notify_all();
+  });
 }
 
 void PageCache::record_read(ByteRange range, const BufferList& data) {
@@ -241,20 +247,24 @@ Task<> PageCache::drop_changed_pages(ByteRange run) {
         co_await context_.kernel_cache.retrieve_pages(node_id_, run.begin, run.end - run.begin);
     if (!content) co_return co_await drop_pages(run);
     const Buffer pages(std::move(*content));
-    std::vector<ByteRange> changed_ranges;
-    for (size_t position = 0; position < pages.size(); position += get_page_size(), run.begin += get_page_size()) {
-      if (bases_.equals_base(run.begin, pages.get_slice(position, get_page_size()))) continue;
-      if (changed_ranges.empty() || changed_ranges.back().end != run.begin) changed_ranges.push_back({run.begin});
-      changed_ranges.back().end = run.begin + get_page_size();
-    }
-    if (pages.empty()) run.begin += get_page_size();
-    for (const ByteRange range : changed_ranges) co_await drop_pages(range);
+    co_await drop_different_pages(run.begin, pages);
+    run.begin += std::max<size_t>((pages.size() + get_page_size() - 1) / get_page_size(), 1) * get_page_size();
   }
 }
 
+// Drops the pages from `offset` whose bases differ from `pages`.
+Task<> PageCache::drop_different_pages(uint64_t offset, Buffer pages) {
+  std::vector<ByteRange> ranges;
+  for (size_t position = 0; position < pages.size(); position += get_page_size(), offset += get_page_size()) {
+    if (bases_.equals_base(offset, pages.get_slice(position, get_page_size()))) continue;
+    if (ranges.empty() || ranges.back().end != offset) ranges.push_back({offset});
+    ranges.back().end = offset + get_page_size();
+  }
+  for (const ByteRange range : ranges) co_await drop_pages(range);
+}
+
 Task<> PageCache::collect_stores_cheaply(ByteRange range) {
-  const bool has_direct_reads = context_.direct_read_time + kDirectReadRetention > context_.runtime.get_time();
-  return has_direct_reads ? collect_changed_pages(range) : collect_stores(range);
+  return context_.direct_readers.has_recent_use() ? collect_changed_pages(range) : collect_stores(range);
 }
 
 void PageCache::handle_missed_recall() { context_.invalidations.spawn(detect_uncertain_stores()); }
@@ -288,8 +298,41 @@ Task<> PageCache::drop_outdated_pages() {
   const ScopeGuard guard = co_await revalidation_mutex_.acquire();
   if (dropped_foreign_count_ >= required_count) co_return;
   const uint64_t covered_count = foreign_count_;
-  co_await drop_pages({});
+  co_await drop_foreign_changes();
   dropped_foreign_count_ = covered_count;
+}
+
+// The comparison fetches all cached pages again, so it runs only if a direct read may have pinned one of them.
+Task<> PageCache::drop_foreign_changes() {
+  const std::shared_ptr<PageCache> self = shared_from_this();
+  Runtime& runtime = context_.runtime;
+  const std::shared_ptr<OpenFile> file = context_.direct_readers.has_recent_use() ? file_.lock() : nullptr;
+  if (!file || co_await run_with_timeout(runtime, kDeadlockTimeout, prepare_comparison(file->get_file_id())) != true)
+    co_return co_await drop_pages({});
+  const std::vector<ByteRange> runs = bases_.list_cached_runs({});
+  for (const ByteRange run : runs) {
+    if (bases_.find_evicted_chunks(run)) {
+      co_await drop_pages(run);
+      continue;
+    }
+    const std::optional<Result<Buffer>> content =
+        co_await run_with_timeout(runtime, kDeadlockTimeout, file->read(run.begin, run.end - run.begin));
+    if (!content || !*content) co_return co_await drop_pages({run.begin});
+    std::string pages((*content)->get_view());
+    pages.resize(run.end - run.begin);
+    co_await drop_different_pages(run.begin, Buffer(std::move(pages)));
+  }
+}
+
+// Returns whether the pages should be compared. Each then has a base, unless its READ has started after this call.
+Task<bool> PageCache::prepare_comparison(FileId file_id) {
+  const auto has_all_bases = [this] {
+    return read_write_count_ != 0 && dropped_epoch_ >= read_write_epoch_ && !has_failed_write_back_;
+  };
+  const uint64_t read_count = read_count_;
+  if (!has_all_bases() || !co_await context_.direct_readers.has_mapping(to_inode_number(file_id))) co_return false;
+  while (!running_reads_.empty() && *running_reads_.begin() <= read_count) co_await read_finished_.wait();
+  co_return has_all_bases();
 }
 
 Task<> PageCache::drop_pages(ByteRange range) {

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "client/open_file.h"
+#include "fuse/content/direct_readers.h"
 #include "fuse/content/page_bases.h"
 #include "fuse/content/page_readers.h"
 #include "fuse/content/zeroed_tail.h"
@@ -27,10 +29,13 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
     NodeTable& nodes;
     PageBases::Budget budget;
     TaskScope invalidations;
-    Instant direct_read_time = Instant::min();  // Of the latest open or READ with O_DIRECT.
+    DirectReaders direct_readers{runtime, processes};
   };
 
   PageCache(Context& context, NodeId node_id) : context_(context), node_id_(node_id) {}
+
+  // A handle of the node's file, whose content drop_foreign_changes() compares.
+  void set_file(const std::shared_ptr<OpenFile>& file) { file_ = file; }
 
   // `access_mode` is O_RDONLY, O_WRONLY or O_RDWR. An open of a file with a writer must drop the pages, unless
   // may_keep_pages() was true before this call, or it is the first with O_RDWR. Call drop_older_pages() next.
@@ -50,7 +55,8 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   // ---- Requests of the kernel ----
 
   // Before and after a READ that fills pages. It must read again, once, if get_write_count() has changed meanwhile.
-  void begin_read(uint32_t thread_id, ByteRange range);
+  // The result must last until record_read().
+  ScopeGuard begin_read(uint32_t thread_id, ByteRange range);
   uint64_t get_write_count() const { return write_count_; }
   void record_read(ByteRange range, const BufferList& data);
   // A write(2) that the kernel has copied into its pages at `offset`.
@@ -89,6 +95,8 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   void handle_foreign_change();
   // Returns once no page predates a foreign change that was reported before the call.
   Task<> drop_outdated_pages();
+  // Drops at least the pages that lack a change that the client has observed, which may not be reported yet.
+  Task<> drop_foreign_changes();
   // Writes back and drops pages. Waits for the requests that have locked one of them.
   Task<> drop_pages(ByteRange range);
   // The same during a WRITE, which may have locked the last page of `range`.
@@ -113,10 +121,13 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   Task<Status> write_stores(OpenFile& file, uint64_t offset, Buffer data);
   Task<> wait_for_write_backs();
   Task<> drop_changed_pages(ByteRange run);
+  Task<bool> prepare_comparison(FileId file_id);
+  Task<> drop_different_pages(uint64_t offset, Buffer pages);
   Task<> detect_uncertain_stores();
 
   Context& context_;
   NodeId node_id_;
+  std::weak_ptr<OpenFile> file_;
   uint32_t reader_count_ = 0;
   uint32_t writer_count_ = 0;
   uint32_t read_write_count_ = 0;  // Only these handles allow a shared writable mapping.
@@ -133,7 +144,10 @@ class PageCache : public std::enable_shared_from_this<PageCache> {
   uint64_t write_count_ = 0;
   std::vector<std::shared_ptr<Extension>> extensions_;
   std::vector<RecentRead> recent_reads_;  // Since the latest write_through().
-  uint32_t write_back_count_ = 0;         // Of the running calls.
+  uint64_t read_count_ = 0;
+  std::set<uint64_t> running_reads_;  // Their values of read_count_.
+  Notifier read_finished_;
+  uint32_t write_back_count_ = 0;  // Of the running calls.
   Notifier write_back_finished_;
   uint64_t foreign_count_ = 0;
   uint64_t dropped_foreign_count_ = 0;

@@ -125,13 +125,38 @@ def test_direct_read_into_a_shared_mapping_survives_an_unlock(directories):
     assert lost_count == 0
 
 
+def count_reads_lost_beside_foreign_writes(directories, size):
+    """Reads into the first `size` bytes of a mapping, while another mount writes a counter directly after them."""
+    def write_counters():
+        for index in iterate_until_deadline():
+            counter = (index + 1).to_bytes(8, "little")
+            os.pwrite(writer.fileno(), counter, size)
+            os.fsync(writer)
+            assert mapping[size:size + 8] == counter
+
+    lost_count = 0
+    (directories[0] / "input").write_bytes(b"x" * size)
+    (directories[0] / "output").write_bytes(bytes(2 * MIB))
+    with open(os.open(directories[0] / "input", os.O_DIRECT)) as source, \
+            open(directories[0] / "output", "r+b") as output, open(directories[1] / "output", "r+b") as writer, \
+            mmap.mmap(output.fileno(), 0) as mapping, concurrent.futures.ThreadPoolExecutor() as executor:
+        writes = executor.submit(write_counters)
+        while not writes.done():
+            mapping[:size] = bytes(size)
+            assert os.preadv(source.fileno(), [memoryview(mapping)[:size]], 0) == size
+            lost_count += mapping[:size] != b"x" * size
+        writes.result()
+    return lost_count
+
+
+@pytest.mark.native_only
+def test_direct_read_into_a_shared_mapping_survives_a_foreign_write_to_another_page(directories):
+    assert count_reads_lost_beside_foreign_writes(directories, MIB) == 0
+
+
 @pytest.mark.native_only
 def test_direct_read_into_a_shared_mapping_survives_a_foreign_write(directories):
-    def write_remotely(path):
-        with open(directories[1] / path.name, "r+b") as file:
-            file.write(b"x")
-
-    lost_count = count_bytes_lost_in_mapping(directories, MIB // 2, os.O_DIRECT, write_remotely)
+    lost_count = count_reads_lost_beside_foreign_writes(directories, MIB - 8)
     with expect_failure("direct-read-into-mapping-is-lost", is_intermittent=True):
         assert lost_count == 0
 
