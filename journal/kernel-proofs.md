@@ -21,7 +21,7 @@ before each name, and before that directory is locked. The mount can delay it, a
 | [unknown-reader-gets-zeros](bugs/unknown-reader-gets-zeros.md) | Only `direct_io` remains, because nothing replaces the padding before the size rises | `mm/filemap.c`: `filemap_read`, `filemap_splice_read` (6.12); `fs/fuse/dev.c`: `fuse_notify_store`; `fs/fuse/file.c`: `fuse_fill_write_pages`, `fuse_perform_write` | **Holds only in part:** it is true of notifications. A `write` copies into the cached page first, and raises the size after its reply. So a thread of the mount could write the new bytes of the last page, in place of dropping it, and the mount would only acknowledge that request. That needs a writable descriptor, whose open [has broken a lease](bugs/direct-read-into-mapping-is-lost.md), and misses a page that was dropped earlier |
 | [mount-write-is-divided](bugs/mount-write-is-divided.md) | A killed write must leave a prefix, because the position ends after the acknowledged parts | `fs/fuse/file.c`: `fuse_fill_write_pages`, `fuse_perform_write`; `fs/fuse/dev.c`: `request_wait_answer` (6.1) | **Holds only in part:** for a position that a surviving process writes at. The test's `dd` shares its position with nobody, and `pwrite` and `O_APPEND` do not use it. Fix for those readable calls: copy the whole call from the caller's memory at its first part, as [synchronous appends do](bugs/synchronous-append-short-count.md), and store all of it after a kill. Unreadable calls have no proof |
 | [mount-read-mixes-writes](bugs/mount-read-mixes-writes.md) | A cached read sends no request, so its `READ` equals that of a later call | `fs/fuse/file.c`: `fuse_cache_read_iter`, `fuse_fill_write_pages`; `mm/filemap.c`: `filemap_read` | **Holds only in part:** without `FUSE_AUTO_INVAL_DATA`, which the mount turns off. With it and no attribute timeout, each read begins with a `GETATTR` (observed: 5 for 5 cached reads, and otherwise none). For another mount's write, the mount could then keep one version until the running reads of known threads have ended, and delay new ones. That costs a request per read. A local write does become visible page by page |
-| [unlocked-append-position](bugs/unlocked-append-position.md) | Two kernels choose the same position before any request | `fs/read_write.c`: `generic_write_checks_count`; `fs/fuse/file.c`: `fuse_cache_write_iter`, `fuse_direct_write_iter`, `fuse_send_write_pages`, `fuse_perform_write`, `fuse_direct_io` (6.1) | **Holds only in part:** confirmed for concurrent appends, unless the mounts take turns holding the inode's lock, which would stall every write. The test's appends alternate, each with an `fsync`. Raising the other appenders' sizes before that returns would fix them, and was not tried |
+| [unlocked-append-position](bugs/unlocked-append-position.md) | Two kernels choose the same position before any request | `fs/read_write.c`: `generic_write_checks_count`; `fs/fuse/file.c`: `fuse_cache_write_iter`, `fuse_direct_write_iter`, `fuse_send_write_pages`, `fuse_perform_write`, `fuse_direct_io` (6.1) | **Confirmed by a second model** for concurrent appends, unless the mounts take turns holding the inode's lock, which would stall every write. **Fixed** for appends that an `fsync` or `close` separates, which now raises the other appenders' sizes. Sequential appends without one have no proof: each `write` would have to commit and recall, which was not built |
 | [syncfs-skips-buffered-writes](bugs/syncfs-skips-buffered-writes.md) | The mount can neither wait nor refuse | `fs/sync.c`: `syncfs`, `sync_filesystem`; `fs/fuse/inode.c`: `fuse_sync_fs`, `fuse_get_cache_mask`; `fs/fuse/file.c`: `fuse_write_inode`, `fuse_writepage_end`; each use of `sync_fs` in `fs/fuse` | **Holds only in part:** confirmed that only virtiofs gets `SYNCFS`. Two gaps were observed, and neither is a usable fix. With `FUSE_WRITEBACK_CACHE`, `syncfs` sends a `SETATTR` for a written file, but that mode [ignores the servers' sizes](kernel-file-size.md). After a failed writeback of any file, `syncfs` returns `EIO`, but the mount cannot withdraw that error after its commit, and `sync` reports none |
 | [io-uring-position-after-append](bugs/io-uring-position-after-append.md) | With `direct_io`, no reply advances the position | `fs/fuse/file.c`: `fuse_direct_write_iter`, `fuse_direct_IO`, `fuse_cache_write_iter`; `mm/filemap.c`: `generic_file_direct_write`; `io_uring/rw.c`: `kiocb_done` | **Holds only in part:** the cause is confirmed, but an open with `O_DIRECT` needs no `direct_io`. Without it, `generic_file_direct_write` advances the position and does not divide at pages. Fix: omit `direct_io` for those opens. The other opens have only a failed attempt, which preceded the holding of divided appends. That was built, and undone because appends tore |
 | [append-read-at-assumed-offset](bugs/append-read-at-assumed-offset.md) | The mount learns of neither the append nor the read in time | `fs/fuse/file.c`: `fuse_cache_write_iter`, `fuse_fill_write_pages`, `fuse_cache_read_iter`, `fuse_file_llseek`, `fuse_splice_read` (6.12); `fs/inode.c`: `dentry_needs_remove_privs` | **Holds only in part:** confirmed that a splice of cached pages sends nothing on 6.12, and that the two `GETATTR`s are equal. But without `FUSE_HANDLE_KILLPRIV_V2` a `GETXATTR` precedes the copy of each cached write (observed). The offset is fixed by then, and no complete fix was found. The timeout for untraceable readers was not tried |

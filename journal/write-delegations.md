@@ -22,7 +22,7 @@ As part of the inode it survives failovers and moves with no code of its own, an
 | Setting `mtime` | The same. So does the calling mount |
 | `stat`, `fallocate`, setting setuid or setgid | Commit their writes |
 | [Truncation, hole](concurrent-truncations.md) | Commit their writes, and their stores in the removed range. Afterwards they drop their outdated pages |
-| `fsync` or `close` after a change | Drop their outdated pages, if they have the file open with `O_RDWR` |
+| `fsync` or `close` after a change | Drop their outdated pages and update their size, if they have the file open with `O_RDWR` or [`O_APPEND`](bugs/unlocked-append-position.md) |
 
 A recall leaves the delegation in place, so a reader that polls a log never makes its writer wait. The home waits one second and then refuses the call for a
 retry. The holder recognizes the retry and answers for the writes of the first attempt; otherwise a streaming writer on a slow link would starve the open.
@@ -32,7 +32,7 @@ Recalls wait for writes, so [a write never waits for a recall](bugs/mutual-recal
 | Step | Carried by | Otherwise |
 |---|---|---|
 | Acquisition | The create, or the truncation of `O_TRUNC` | One commit in the open of an existing file |
-| Release | The write of `close`, unless the file may be mapped; or a rename, link or unlink within 200 ms | One deferred commit in the background |
+| Release | The write of `close`, unless the file has `O_RDWR` or `O_APPEND`; or a rename, link or unlink within 200 ms | One deferred commit in the background |
 
 `FLUSH` does not tell whether a `close` is the last. If a write follows that release, it first waits for a new acquisition,
 and the file is not released early again. Any release may be lost, because the answer to the next recall replaces it.

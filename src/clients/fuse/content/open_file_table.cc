@@ -46,7 +46,9 @@ int get_access_mask(int flags) {
 
 proto::DelegationMode get_delegation_mode(int flags) {
   if (!is_for_writing(flags)) return proto::DELEGATION_MODE_NONE;
-  return (flags & O_ACCMODE) == O_RDWR ? proto::DELEGATION_MODE_MAPPING : proto::DELEGATION_MODE_BUFFERING;
+  // The kernel takes the position of an append from its size, which only a recall updates in time.
+  const bool needs_recalls = (flags & O_ACCMODE) == O_RDWR || (flags & O_APPEND) != 0;
+  return needs_recalls ? proto::DELEGATION_MODE_MAPPING : proto::DELEGATION_MODE_BUFFERING;
 }
 
 OpenFileTable::OpenFileTable(Client& client, KernelCache& kernel_cache, ProcessInspector& processes, NodeTable& nodes,

@@ -111,13 +111,13 @@ def test_reader_sees_an_append_across_pages_only_at_its_final_offset(directories
     assert [content.startswith((directories[0] / f"copy-{index}").read_bytes()) for index in range(4)] == [True] * 4
 
 
-def list_positions_after_appends(directories, lock_function):
+def list_positions_after_appends(directories, lock_function, sync_function=os.fsync):
     positions = []
     with open(directories[0] / "file", "ab", 0) as first, open(directories[1] / "file", "ab", 0) as second:
         for file in [first, second] * 10:
             lock_function(file, fcntl.LOCK_EX)
             file.write(b"x")
-            os.fsync(file.fileno())
+            sync_function(file.fileno())
             positions.append(file.tell())
             lock_function(file, fcntl.LOCK_UN)
     return positions
@@ -127,8 +127,12 @@ def test_position_after_a_locked_append_is_its_end(directories):
     assert list_positions_after_appends(directories, fcntl.flock) == list(range(1, 21))
 
 
+def test_position_after_a_synced_append_of_another_mount_is_its_end(directories):
+    assert list_positions_after_appends(directories, lambda *_: None) == list(range(1, 21))
+
+
 def test_position_after_an_unlocked_append_is_its_end(directories):
-    positions = list_positions_after_appends(directories, lambda *_: None)
+    positions = list_positions_after_appends(directories, lambda *_: None, sync_function=lambda _: None)
     with expect_failure("unlocked-append-position"):
         assert positions == list(range(1, 21))
 
