@@ -21,7 +21,7 @@ A request that has waited in the client fails if another write of the file has f
 ## Writes after a gap
 
 At first only adjacent writes were ordered, so a writer that skipped a range [exposed the later range first](bugs/later-write-is-visible-first.md). Now a write beyond the size
-waits in the client for the earlier writes between the size and its offset. That costs one commit's latency per gap, also on a slow network. Writes within the size stay concurrent.
+waits in the client for the earlier writes between the size and its offset. That costs one commit's latency per gap, also on a slow network.
 
 Milliseconds from `open` to the end of `close` on a mount, in three alternating runs on four processors, at a load average of 100 to 240 on 32:
 
@@ -33,6 +33,24 @@ Milliseconds from `open` to the end of `close` on a mount, in three alternating 
 | 64 of 1 MiB, adjacent | 276, 451, 237 | 255, 290, 251 | 221, 423, 360 | 361, 283, 419 |
 
 The last two rows are within the noise. Not built: a request could name the end of its predecessor, so that the home orders sparse writes as it does adjacent ones.
+
+## Writes within the size
+
+These were concurrent, up to 64 for a file. Now each waits for the commit of the previous one; only the stores of a mapping remain concurrent. The home could
+pipeline them if a request named its predecessor, which was not built.
+
+Milliseconds on a mount, in three alternating runs with three servers on one disk and four processors, at a load average of 270 to 350 on 32:
+
+| Writes | Before | After |
+|---|---|---|
+| 1,000 of 4 KiB, at random offsets | 376, 554, 946 | 3,309, 4,060, 3,005 |
+| 1,024 of 64 KiB, in 8 interleaved streams | 298, 439, 1,243 | 5,327, 6,265, 5,094 |
+| 128 of 1 MiB, adjacent, within the size | 578, 975, 1,617 | 1,749, 2,607, 1,564 |
+| A SQLite transaction that changes 100 pages (median) | 136, 237, 307 | 335, 799, 436 |
+| 128 of 1 MiB that extend the file | 528, 1,153, 879 | 440, 989, 3,291 |
+| Create, write 4 KiB, close, rename, link, `stat` (median) | 11.0, 13.7, 16.3 | 10.0, 15.5, 16.2 |
+
+The last two rows send the same requests as before. On tmpfs, the first three took 1.3 to 2.3, 3.5 to 4.2 and 1.6 to 2.1 times as long.
 
 ## How long the home waits
 

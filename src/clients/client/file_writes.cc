@@ -162,10 +162,10 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
   co_return reply;
 }
 
-// Ascending writes extend the file in order. Otherwise a reader, or a crash of this client, would expose a hole.
+// Otherwise a reader, or a crash of this client, would expose a write without an earlier one.
 Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
   bool may_overlap = true;
-  while (write.offset > attributes_.size() && write.sequence > failed_sequence_) {
+  while (write.sequence > failed_sequence_) {
     const PendingWrite* const predecessor = writes_.find_predecessor(write, attributes_.size());
     if (predecessor == nullptr) break;
     const bool is_adjacent = predecessor->offset.value_or(0) + predecessor->get_size() == write.offset;
@@ -173,8 +173,9 @@ Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
       send_all_writes();
       continue;
     }
-    // The home can wait only for a write that ends at this offset.
-    if (!may_overlap || !is_adjacent || !streamed_sequences_.contains(predecessor->sequence)) {
+    // The home can wait only for a write that extends the file to this offset.
+    if (!may_overlap || !is_adjacent || write.offset <= attributes_.size() ||
+        !streamed_sequences_.contains(predecessor->sequence)) {
       co_await write_advanced_.wait();
       continue;
     }

@@ -45,8 +45,11 @@ PendingWrite* WriteQueue::find_merge_target(std::optional<uint64_t> offset, size
   for (PendingWrite& write : writes_) {
     if (write.state != State::kOpen) continue;
     if (offset && write.offset) {
-      if (*offset / kTransferBlockBytes != *write.offset / kTransferBlockBytes) continue;
-      if (can_merge_at(write, *offset, has_mask)) return &write;
+      const bool is_in_block = *offset / kTransferBlockBytes == *write.offset / kTransferBlockBytes;
+      if (has_mask && !is_in_block) continue;
+      // Only the stores of a mapping may overtake another write.
+      if (is_in_block && (has_mask || &write == &writes_.back()) && can_merge_at(write, *offset, has_mask))
+        return &write;
     } else if (!offset && !write.offset && write.get_size() + length <= kTransferBlockBytes) {
       return &write;
     }
@@ -106,6 +109,10 @@ void WriteQueue::remove_write(uint64_t sequence) {
 }
 
 const PendingWrite* WriteQueue::find_predecessor(const PendingWrite& write, uint64_t file_size) const {
+  if (write.properties.byte_mask.empty()) {
+    const auto found = std::ranges::find(writes_, write.sequence, &PendingWrite::sequence);
+    return found == writes_.begin() ? nullptr : &*std::prev(found);
+  }
   const PendingWrite* predecessor = nullptr;
   uint64_t highest_end = file_size;
   for (const PendingWrite& other : writes_) {

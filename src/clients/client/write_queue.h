@@ -60,7 +60,8 @@ class WriteQueue {
 
   uint64_t get_last_sequence() const { return last_sequence_; }
   bool has_write_up_to(uint64_t sequence) const { return !writes_.empty() && writes_.front().sequence <= sequence; }
-  // Returns the earlier write with the highest end that is above `file_size` and not above `write.offset`, or null.
+  // Returns the previous write, or null. For a write with a mask, that is the earlier one with the highest end that is
+  // above `file_size` and not above `write.offset`.
   const PendingWrite* find_predecessor(const PendingWrite& write, uint64_t file_size) const;
   // Returns the properties of the oldest write, or null.
   const WriteProperties* find_first_properties() const {

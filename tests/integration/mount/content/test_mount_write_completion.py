@@ -230,6 +230,21 @@ def test_reader_that_sees_a_write_sees_the_earlier_one_before_a_gap(directories)
 
 @pytest.mark.native_only
 def test_reader_that_sees_a_write_sees_the_earlier_one_within_the_size(directories):
-    first_byte = read_first_byte_after_later_write(directories, 1)
+    assert read_first_byte_after_later_write(directories, 1) == b"1"
+
+
+@pytest.mark.native_only
+def test_reader_that_sees_a_write_sees_the_earlier_one_in_a_cached_page(directories):
+    offset, outdated_count = 8 << 20, 0
+    for name in map(str, range(20)):
+        with open(directories[0] / name, "wb") as writer:
+            writer.truncate(2 * offset)
+            with open(directories[1] / name, "rb") as reader:
+                os.pread(reader.fileno(), 1, 0)
+                os.pwrite(writer.fileno(), b"1", 0)
+                os.pwrite(writer.fileno(), b"2" * offset, offset)
+                time.sleep(0.2)
+                is_later_visible = os.pread(reader.fileno(), 1, offset) == b"2"
+                outdated_count += is_later_visible and os.pread(reader.fileno(), 1, 0) != b"1"
     with expect_failure("later-write-is-visible-first", is_intermittent=True):
-        assert first_byte == b"1"
+        assert outdated_count == 0
