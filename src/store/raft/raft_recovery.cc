@@ -94,7 +94,14 @@ void RaftRecovery::record_report(ServerId sender, const proto::ProbeReply& repor
   if (is_confirmed_ && !reports_.contains(sender)) return;
   const std::set<ServerId> known_voters = list_reported_voters(get_best_report());
   proto::ProbeReply& stored_report = reports_[sender];
+  const LogPosition previous_required = decode_position(stored_report.required());
   stored_report = merge_reports(stored_report, report);
+  if (is_confirmed_ && !has_log_ && report.is_empty() && previous_required > get_stored_position()) {
+    // The sender has lost the only copy of entries that this replica may have acknowledged too.
+    is_confirmed_ = has_skipped_excluded_voter_ = false;
+    reports_ = {{sender, report}};
+    request_probes();
+  }
   if (is_confirmed_) return;
   may_have_issued_lease_ |= report.has_recent_leader();
   record_settled_version(report.settled_version());
@@ -133,13 +140,19 @@ proto::ProbeReply RaftRecovery::get_best_report() const {
   return best;
 }
 
+// Returns the end of the longest log of this replica and of the voters that have answered.
+LogPosition RaftRecovery::get_stored_position() const {
+  LogPosition position = decode_position(describe_own_log_().last());
+  for (const auto& [server, report] : reports_) {
+    if (report.has_required()) position = std::max(position, decode_position(report.last()));
+  }
+  return position;
+}
+
 // Whether a committed entry may have its only copy on an excluded voter, because both active voters of its quorum have
 // lost it. That is assumed beside an empty disk if a second voter is unconfirmed, since its disk may be old.
 bool RaftRecovery::may_miss_commit(const proto::Configuration& configuration) const {
-  LogPosition stored = decode_position(describe_own_log_().last());
-  for (const auto& [server, report] : reports_) {
-    if (report.has_required()) stored = std::max(stored, decode_position(report.last()));
-  }
+  const LogPosition stored = get_stored_position();
   int unconfirmed_count = 0;
   bool has_empty_voter = false;
   for (const uint32_t voter : configuration.voters()) {
@@ -186,7 +199,11 @@ std::vector<ServerId> RaftRecovery::list_empty_majority() const {
     if (reports_.contains(other_voter)) return {other_voter};
   }
   std::erase_if(voters, [this](ServerId voter) {
-    return voter == self_ ? !is_empty() : !reports_.contains(voter) || !reports_.at(voter).is_empty();
+    if (voter == self_) return !is_empty();
+    if (!reports_.contains(voter)) return true;
+    const proto::ProbeReply& report = reports_.at(voter);
+    const LogPosition reachable = std::max(get_stored_position(), decode_position(report.last()));
+    return !report.is_empty() && !(report.is_rebuilding() && decode_position(report.commit_bound()) > reachable);
   });
   if (2 * std::ssize(voters) <= best.configuration().voters_size()) voters.clear();
   return voters;

@@ -47,6 +47,8 @@ class RaftRecovery {
   // Whether the replica knows everything that it may have promised before its start.
   bool is_confirmed() const { return is_confirmed_; }
   bool is_empty() const { return !is_confirmed_ && !has_log_; }
+  // Whether it has started without a log, and may still lack entries that it has acknowledged before.
+  bool is_rebuilding() const { return !has_log_ && (!is_confirmed_ || !reports_.empty()); }
   bool may_have_issued_lease() const { return may_have_issued_lease_; }
   // The replica gives no confirmed vote to a candidate whose log ends before this position.
   LogPosition get_required_position() const;
@@ -62,7 +64,7 @@ class RaftRecovery {
   void record_settled_version(uint64_t version) { settled_version_ = std::max(settled_version_, version); }
   // `server` has sent a message, so it is probed too.
   void record_contact(ServerId server);
-  // `report` answers a probe with get_nonce().
+  // `report` answers a probe with get_nonce(). It revokes the confirmation of a replica that can no longer be rebuilt.
   void record_report(ServerId sender, const proto::ProbeReply& report, Instant now);
   bool has_report(ServerId server) const { return reports_.contains(server); }
   // Call once the local log has every reported entry that may be committed. No effect before the confirmation.
@@ -80,7 +82,7 @@ class RaftRecovery {
   bool may_join_unconfirmed() const;
   // The replica stores a committed entry that was proposed after its start.
   void confirm_by_entry();
-  // Returns the voters whose report is empty, if they are a majority.
+  // Returns the voters that are empty or can no longer be rebuilt, if they are a majority.
   std::vector<ServerId> list_empty_majority() const;
   // Returns the voters without a report. After the confirmation, it returns the unresponsive voters that have reported
   // entries after `last`.
@@ -92,6 +94,7 @@ class RaftRecovery {
  private:
   proto::ProbeReply get_best_report() const;
   proto::ProbeReply merge_reports(const proto::ProbeReply& previous, proto::ProbeReply latest) const;
+  LogPosition get_stored_position() const;
   bool may_miss_commit(const proto::Configuration& configuration) const;
   std::vector<ServerId> list_unanswered_voters() const;
   LogPosition get_required_position(const proto::ProbeReply& report) const {

@@ -126,6 +126,7 @@ void RaftNode::answer_probe(ServerId sender, const proto::Probe& probe, Instant 
   reply = describe_log();
   reply.set_nonce(probe.nonce());
   reply.set_is_empty(recovery_.is_empty());
+  reply.set_is_rebuilding(recovery_.is_rebuilding());
   if (recovery_.is_confirmed()) {
     *reply.mutable_commit_bound() =
         encode_position(std::max(decode_position(reply.last()), recovery_.get_required_position()));

@@ -1,6 +1,8 @@
 // The restart rule.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "scripted_group.h"
 #include "support/expected_events.h"
 
@@ -170,6 +172,65 @@ TEST(RaftRecoveryTest, EmptyMajorityEndsNoRecoveryUntilItIsForced) {
     EXPECT_TRUE(group.get_node(1).force_recovery({ServerId{1}, ServerId{2}}, group.now));
     group.run_for(10s);
     EXPECT_EQ(group.get_node(2).get_log().get_entry(index).command(), "acknowledged");
+  }
+}
+
+// A restore has made server 0 the sole voter, and discarded the other copies. It loses its disk before they catch up.
+void check_loss_of_restored_sole_voter(uint32_t server_count) {
+  ScriptedGroup group(server_count);
+  std::vector<uint32_t> members(server_count);
+  std::iota(members.begin(), members.end(), 0);
+  proto::LogEntry entry;
+  entry.set_term(100);
+  entry.mutable_configuration()->add_voters(0);
+  group.members[0].disk.log.append(entry);
+  for (const uint32_t id : members) {
+    group.members[id].disk.has_lost_log = id != 0;
+    group.restart_node(id);
+  }
+  group.set_placement(members, 1);
+  group.should_hold = [](const auto& message) { return !message.append().entries().empty(); };
+  group.run_for(3s);
+  ASSERT_TRUE(group.get_node(0).is_leader());
+  ASSERT_TRUE(group.get_node(1).is_confirmed());
+
+  group.should_hold = {};
+  group.members[0].disk = {};
+  group.restart_node(0);
+  group.set_placement(members, 1);
+  group.run_for(10s);
+  for (const uint32_t id : members) {
+    ASSERT_FALSE(group.get_node(id).is_leader());
+    EXPECT_THAT(group.get_node(id).get_status(group.now).empty_voters(), testing::ElementsAreArray(members));
+  }
+  for (const uint32_t id : members) group.get_node(id).force_recovery({members.begin(), members.end()}, group.now);
+  group.wait_for_leader();
+}
+
+TEST(RaftRecoveryTest, TwoDiscardedCopiesElectNobodyAfterTheLossOfTheirSource) { check_loss_of_restored_sole_voter(3); }
+
+TEST(RaftRecoveryTest, FourDiscardedCopiesElectNobodyAfterTheLossOfTheirSource) {
+  check_loss_of_restored_sole_voter(5);
+}
+
+TEST(RaftRecoveryTest, SecondEmptyDiskAwaitsTheOperatorOnlyIfAnEntryIsLost) {
+  for (const bool is_entry_lost : {false, true}) {
+    ScriptedGroup group(3);
+    group.members[2].is_isolated = is_entry_lost;
+    group.propose(0, "acknowledged");
+    group.run_until_idle();
+    group.members[2].is_isolated = false;
+    group.should_hold = [](const auto& message) { return message.has_append(); };
+    for (const uint32_t id : {1, 0}) {
+      group.members[id].disk = {};
+      group.restart_node(id);
+      group.set_placement({0, 1, 2}, 0);
+      group.run_for(200ms);
+    }
+    group.should_hold = {};
+    group.run_for(10s);
+    EXPECT_EQ(group.get_node(2).get_leader().has_value(), !is_entry_lost);
+    EXPECT_EQ(group.get_node(1).get_status(group.now).empty_voters_size(), is_entry_lost ? 2 : 0);
   }
 }
 
