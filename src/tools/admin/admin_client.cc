@@ -139,6 +139,13 @@ void add_promotions(proto::ForceRecoveryRequest& request, const ClusterSnapshot&
   }
 }
 
+// A recovery that was interrupted before its repair leaves such a shard, whose emptied members have logs again.
+bool hosts_shard_awaiting_rebuild(const proto::ClusterMap& map, ServerId id) {
+  return std::ranges::any_of(map.shards(), [id](const proto::ShardRecord& shard) {
+    return shard.awaits_rebuild() && contains_id(list_hosts(shard), id);
+  });
+}
+
 Status check_lost_servers(const ClusterSnapshot& snapshot, const std::vector<ServerId>& ids) {
   for (const ServerId id : ids) {
     if (id >= snapshot.servers.size()) return make_error(ErrorCode::kNotFound, "there is no server {}", id);
@@ -146,7 +153,7 @@ Status check_lost_servers(const ClusterSnapshot& snapshot, const std::vector<Ser
       return make_error(ErrorCode::kInvalidArgument, "server {} is up and is still reading its data directory", id);
     }
     if (snapshot.servers[id] && std::ranges::any_of(snapshot.servers[id]->replicas(), may_have_log) &&
-        !is_empty_voter(snapshot, id)) {
+        !is_empty_voter(snapshot, id) && !hosts_shard_awaiting_rebuild(*snapshot.map, id)) {
       return make_error(ErrorCode::kInvalidArgument, "server {} is up, not lost", id);
     }
   }

@@ -46,6 +46,25 @@ TEST(LossyRecoveryTest, ShardThatLosesWritesWaitsForTheMapGroup) {
   EXPECT_GT(recovered_map->recovery_count(), 0);
 }
 
+TEST(LossyRecoveryTest, RecoveryThatWasInterruptedBeforeItsRepairCanBeRepeated) {
+  SimulatedCluster cluster({.server_count = 3});
+  AdminClient& admin = cluster.get_admin();
+  cluster.get_simulator().run_for(1s);
+  const std::vector lost_ids{ServerId{1}, ServerId{2}};
+  for (const ServerId id : lost_ids) {
+    cluster.get_server(id).crash();
+    cluster.get_server(id).get_drive().wipe();
+  }
+  cluster.heal_faults();
+  cluster.get_simulator().run_for(5s);
+  ASSERT_OK(cluster.run_task(admin.recover_without(lost_ids)));
+  cluster.get_simulator().run_for(5s);
+  ASSERT_OK(cluster.run_task(admin.recover_without(lost_ids)));
+  ASSERT_OK(cluster.run_task(rebuild_derived_rows(admin, {}, [](const std::string&) {})));
+  ASSERT_OK(cluster.run_task(admin.wait_until_healthy(1min)));
+  EXPECT_ERROR(cluster.run_task(admin.recover_without(lost_ids)), ErrorCode::kInvalidArgument);
+}
+
 // The sources wait at most 10 minutes for the member that is down.
 TEST(LossyRecoveryTest, MovedFileWithoutARetainedCopyIsListed) {
   SimulatedCluster cluster({.server_count = 7});
