@@ -9,7 +9,13 @@ its shards wait for it or for `hlfs cluster recover`, although four servers are 
 
 **Cause.** Four usable servers cannot hold five voters, so the planner moves each group to three. [Their exclusion](../member-exclusion.md) leaves two voters, and the next start needs both.
 
-**Possible fix.** Keep the failed server as a metadata member while no server can replace it, and move only its blobs. That changes the planner, and was not attempted.
+**No fix was built.** These were rejected from reading the planner:
+
+| Option | Result |
+|---|---|
+| Keep the failed server as a metadata member, and move only its blobs | A group with a failed host counts as rebuilding, which suspends all moves for balance. The ends of moves and removals would need a new rule too |
+| Replace no server of five | Its blobs keep two copies for as long as it is down |
+| Keep four voters | After a restart of all, a quorum needs all four, or three that are confirmed. The exclusion of four voters also shrinks the group to two |
 
 **Workaround.** A server in maintenance is not replaced.
 
