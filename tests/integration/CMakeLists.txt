@@ -13,7 +13,8 @@ foreach(test_file IN LISTS test_files)
 endforeach()
 
 # Programs without a sanitizer's runtime load these libraries too.
-foreach(library nfs4_acl slow_initialization slow_thread_creation stopped_clocks wall_clock_offset)
+foreach(library checked_thread_detachment nfs4_acl slow_initialization slow_thread_creation stopped_clocks
+    wall_clock_offset)
   add_library(${library} MODULE programs/${library}.cc)
   target_compile_options(${library} PRIVATE -fno-sanitize=all)
   target_link_options(${library} PRIVATE -fno-sanitize=all)

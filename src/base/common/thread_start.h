@@ -17,4 +17,15 @@ std::jthread start_thread(Function function) {
   return std::jthread(std::move(function));
 }
 
+// Use it instead of detach(). glibc's pthread_detach reads the thread's descriptor after it has let the thread free it,
+// so the thread waits for the end of that call.
+template <class Function>
+void start_detached_thread(Function function) {
+  const std::scoped_lock lock(get_thread_start_mutex());
+  std::thread([function = std::move(function)]() mutable {
+    std::unique_lock(get_thread_start_mutex()).unlock();
+    function();
+  }).detach();
+}
+
 }  // namespace hlfs

@@ -25,7 +25,7 @@ std::vector<Address> AddressReloader::poll_addresses() {
   std::packaged_task read_task([path = config_.path] { return reread_config(path); });
   next_config_ = read_task.get_future();
   try {
-    start_thread(std::move(read_task)).detach();
+    start_detached_thread(std::move(read_task));
   } catch (const std::system_error&) {
     next_config_ = {};  // The next call tries again.
   }

@@ -68,14 +68,14 @@ Task<Result<SocketAddress>> HostResolver::resolve_address(Address address) {
 }
 
 void HostResolver::start_lookup(const Address& address) try {
-  start_thread([owner = owner_, lookup_function = lookup_function_, address] {
+  start_detached_thread([owner = owner_, lookup_function = lookup_function_, address] {
     const Result<SocketAddress> result = run_lookup_between_forks(lookup_function, address);
     const std::lock_guard lock(owner->mutex);
     if (owner->resolver == nullptr) return;
     owner->resolver->loop_.post([owner, address, result] {
       if (owner->resolver != nullptr) owner->resolver->finish_lookup(address, result);
     });
-  }).detach();
+  });
 } catch (const std::system_error& error) {
   loop_.post([owner = owner_, address, error_number = error.code().value()] {
     if (owner->resolver != nullptr) owner->resolver->finish_lookup(address, make_thread_error(address, error_number));

@@ -1,6 +1,7 @@
 """Clients find the servers through a silent name server, and after all servers that they knew are gone."""
 import contextlib
 import os
+import pathlib
 import re
 import socket
 import subprocess
@@ -39,6 +40,19 @@ def test_idle_client_follows_its_configuration_file(start_cluster, tmp_path):
         client.link("/file", "/link")
         assert client.read_bytes("/link") == b"content"
         editor.join()
+
+
+# Both hosts start threads that reread the configuration file. The name also starts those of its lookups.
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_no_thread_exits_during_its_detachment_in_an_outage(host, tmp_path):
+    library = pathlib.Path(HLFS_BINARY).with_name("libchecked_thread_detachment.so").resolve(strict=True)
+    with socket.socket() as refusing_socket:
+        refusing_socket.bind(("127.0.0.1", 0))
+        run_hlfs("cluster", "init", tmp_path, f"{host}:{refusing_socket.getsockname()[1]}")
+        result = run_hlfs("--config", tmp_path / "client.conf", "ls", "/", check=False,
+                          env={**os.environ, "LD_PRELOAD": str(library)})
+    assert result.returncode == 1, result.stderr
+    assert "unreachable" in result.stderr
 
 
 def answer_queries(server_socket, hosts):
