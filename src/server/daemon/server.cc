@@ -13,6 +13,7 @@
 #include "common/event_counter.h"
 #include "daemon/inspection_service.h"
 #include "daemon/latency_monitor.h"
+#include "daemon/log_reset.h"
 #include "daemon/precopy_balancer.h"
 #include "daemon/replica_supervisor.h"
 #include "daemon/shard_dispatcher.h"
@@ -62,7 +63,7 @@ class Server::Implementation {
         distributor_(rpc_, maps_, options_.cluster) {
     for (ShardId shard; shard < partitions_.get_partition_count(); ++shard.value) {
       dispatchers_.emplace_back(partitions_, shard, maps_,
-                                ServiceContext{rpc_, options_.shard, client_channels_, limits_, clock_synchronizer_});
+                                ServiceContext{rpc_, options_.shard, client_channels_, limits_, clock_synchronizer_, is_log_reset_pending_});
     }
     register_handlers();
     tasks_.spawn(start_and_report());
@@ -161,6 +162,7 @@ class Server::Implementation {
     };
     HLFS_CO_TRY_ASSIGN(host_,
                        co_await ReplicaHost::open(partitions_, rpc_, disks_, id, options_.replication, handlers));
+    is_log_reset_pending_ = host_->was_log_reset();
     latency_monitor_.emplace(runtime_, rpc_, maps_, *host_, id);
     inspection_.emplace(runtime_, rpc_, *host_);
     const auto start_supervisor = [this] {
@@ -170,12 +172,18 @@ class Server::Implementation {
         runtime_, identity_, maps_, *host_,
         HistoryService::Handlers{[this] { supervisor_.reset(); }, start_supervisor, handlers.on_fatal_error});
     HLFS_CO_TRY(co_await history_->start());
+    if (is_log_reset_pending_) tasks_.spawn(start_shards_after_log_reset());
     tasks_.spawn(update_link_role(id));
     tasks_.spawn(balance_precopy(runtime_, maps_, *host_, id, options_.cluster));
     tasks_.spawn(pass_creation_id_to_disks());
     if (options_.advertised_address.empty()) tasks_.spawn(verify_own_address(id));
     spdlog::info("server {} is listening on {}", id, options_.listen_address);
     co_return Status();
+  }
+
+  Task<> start_shards_after_log_reset() {
+    co_await finish_log_reset(runtime_, rpc_, disks_.get_primary(), identity_, maps_, *host_);
+    is_log_reset_pending_ = false;
   }
 
   Task<> update_link_role(ServerId id) {
@@ -442,6 +450,7 @@ class Server::Implementation {
   ServerIdentity identity_;
   uint64_t incarnation_;
   std::optional<ServerId> id_;
+  bool is_log_reset_pending_ = false;
   Future<Status> start_status_;
   Semaphore join_mutex_{1};
   ClientChannels client_channels_{kClientChannelCount};

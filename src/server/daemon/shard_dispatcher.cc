@@ -8,6 +8,7 @@ namespace hlfs {
 namespace {
 
 constexpr Duration kMaximumElectionWait = 50ms;
+constexpr Duration kLogResetPollInterval = 20ms;
 
 // A group elects its leader before the first layout table exists. This starts the file system once there is one,
 // and the server has the cluster's time.
@@ -34,6 +35,7 @@ class ShardLeader : public LeaderService {
   Task<> start_service(Leadership& leadership, Router& router, ClockSynchronizer::Follower& clock_follower,
                        RequestStatistics& statistics, ServiceContext context) {
     while (router.get_maps().get_map()->tables().empty()) co_await router.get_maps().wait_for_change();
+    while (context.is_log_reset_pending) co_await sleep_for(router.get_runtime(), kLogResetPollInterval);
     co_await context.clock_synchronizer.wait_for_initial_time(clock_follower);
     service_.emplace(leadership, context.rpc, channels_, router, context.options, statistics, context.server_limits);
   }

@@ -17,6 +17,7 @@ struct ServiceContext {
   ClientChannels& client_channels;
   ServerLimits& server_limits;
   ClockSynchronizer& clock_synchronizer;
+  const bool& is_log_reset_pending;  // See finish_log_reset().
 };
 
 // Creates the services of one partition's shards (runtime/partition_scheduler.h), and delivers their requests. It owns

@@ -16,6 +16,7 @@
 #include "replication/replica.h"
 #include "replication/surplus_copies.h"
 #include "replication/suspended_blobs.h"
+#include "storage/log_segments.h"
 #include "storage/quarantine.h"
 
 namespace hlfs {
@@ -27,8 +28,6 @@ constexpr Duration kVerificationDelay = 5s;
 constexpr int kVerificationIdleFactor = 10;
 // An idle server writes to its log at this interval, which reveals a failed or hung disk.
 constexpr Duration kIdleWriteInterval = 10s;
-// With this file, an operator accepts that the log is missing.
-constexpr const char* kLogResetPath = "log/reset";
 
 std::string get_rows_directory(ShardId shard) { return get_replica_directory(shard) + "/rows"; }
 
@@ -85,6 +84,7 @@ class LocalReplicaHost final : public ReplicaHost {
   SyncStatistics get_sync_statistics() const override { return log_->get_file().get_sync_statistics(); }
   uint64_t get_initial_log_sequence() const override { return log_->get_initial_sequence(); }
   uint64_t get_durable_log_sequence() const override { return log_->get_file().get_durable_sequence(); }
+  bool was_log_reset() const override { return was_log_reset_; }
   Task<> suspend_replicas() override;
   void resume_replicas() override;
   bool is_suspended() const override { return is_suspended_; }
@@ -147,7 +147,7 @@ class LocalReplicaHost final : public ReplicaHost {
   Task<Result<StateMachine>> open_state(ShardId shard);
   Task<Result<std::unique_ptr<SharedLog>>> open_expected_log();
   Task<Status> open_log();
-  Task<Status> finish_log_reset();
+  Task<Status> raise_terms_after_log_reset();
   Task<Status> open_replica(ShardId shard);
   void probe_peers(ShardId shard);
   void record_contact(const proto::RaftMessage& message);
@@ -170,6 +170,7 @@ class LocalReplicaHost final : public ReplicaHost {
   std::map<ShardId, Slot> slots_;
   // Of all groups, since a blob disk can have the files of any of them.
   std::map<ShardId, GroupPlacement> placements_;
+  bool was_log_reset_ = false;
   bool is_stopped_ = false;
   bool is_suspended_ = false;
   bool is_slow_ = false;
@@ -226,20 +227,21 @@ Task<Status> LocalReplicaHost::open_log() {
   }
   HLFS_CO_TRY_ASSIGN(log_, std::move(log));
   for (const auto& [shard, state] : log_->get_replayed_states()) slots_.try_emplace(shard);
-  co_return co_await finish_log_reset();
+  co_return co_await raise_terms_after_log_reset();
 }
 
-Task<Status> LocalReplicaHost::finish_log_reset() {
+Task<Status> LocalReplicaHost::raise_terms_after_log_reset() {
   Disk& disk = context_.disks.get_primary();
   HLFS_CO_TRY_ASSIGN(const std::vector<std::string> names, co_await disk.list_directory(kLogDirectory));
   const auto get_path = [](const std::string& name) { return fmt::format("{}/{}", kLogDirectory, name); };
-  if (std::ranges::count(names, kLogResetPath, get_path) == 0) co_return Status{};
+  was_log_reset_ = std::ranges::count(names, kLogResetPath, get_path) > 0;
+  if (!was_log_reset_) co_return Status{};
   for (const auto& [shard, slot] : slots_) {
     // A replica with a log record must have rows.
     if (has_error(co_await require_files(disk, get_rows_directory(shard)), ErrorCode::kCorruption)) continue;
     co_await log_->get_file().wait_until_durable(log_->raise_replayed_term(shard, context_.get_recovery_term()));
   }
-  co_return co_await disk.remove_path(kLogResetPath);
+  co_return Status{};
 }
 
 Task<Status> LocalReplicaHost::recover_from_disk() {

@@ -116,6 +116,8 @@ class ReplicaHost {
   // Of the write-ahead log. The initial one, of open(), is at least every earlier durable one of the same disk.
   virtual uint64_t get_initial_log_sequence() const = 0;
   virtual uint64_t get_durable_log_sequence() const = 0;
+  // Whether open() has found kLogResetPath. The caller deletes that file.
+  virtual bool was_log_reset() const = 0;
 
   // Stops all replicas, also those that are started later, until resume_replicas(). Their logs are then durable.
   virtual Task<> suspend_replicas() = 0;

@@ -17,6 +17,8 @@ namespace hlfs {
 // Lists the segments that must exist: without its newest segment, a log would only look shorter. This is also the order
 // key of the jobs that create and remove segments.
 inline constexpr const char* kLogManifestPath = "log/manifest";
+// With this file, an operator accepts that the log is missing.
+inline constexpr const char* kLogResetPath = "log/reset";
 
 // The name of a file says nothing about its position in the log, so recycling it changes no directory.
 struct LogSegment {

@@ -36,7 +36,8 @@ constexpr ProblemType kProblemTypes[] = {
      "Start the cluster's other servers. If no current log returns, name the servers that have no log: hlfs cluster "
      "recover ID... --accept-data-loss. If all servers were restored from a backup: hlfs cluster restore"},
     {"SHARD_AWAITS_REBUILD",
-     "Wait for the command that has accepted the loss. If it was interrupted: hlfs fsck --repair-names"},
+     "Wait for the command that has accepted the loss. If it was interrupted, or after a log reset: hlfs fsck "
+     "--repair-names"},
     {"SHARD_NO_LEADER", "Start the members that are down. With a majority up, an election takes about a second."},
     {"CONTENT_UNAVAILABLE",
      "Start one of these servers with its disks. Do not empty or remove them: they have the copies."},

@@ -139,6 +139,17 @@ void report_incomplete_snapshots(const FsckReport& report, const std::function<v
   }
 }
 
+// A server whose log was reset marks its shards in the map before it starts their services. After `timeout`, the scan
+// reports what is missing.
+Task<Result<ClusterSnapshot>> wait_for_services(AdminClient& admin, Duration timeout) {
+  Runtime& runtime = admin.get_router().get_runtime();
+  const Instant deadline = runtime.get_time() + timeout;
+  for (Backoff backoff(runtime, 20ms, 500ms);; co_await backoff.wait()) {
+    HLFS_CO_TRY_ASSIGN(ClusterSnapshot snapshot, co_await admin.collect_snapshot());
+    if (summarize_cluster(snapshot).has_leaders || runtime.get_time() >= deadline) co_return snapshot;
+  }
+}
+
 }  // namespace
 
 Task<Result<uint64_t>> rebuild_derived_rows(AdminClient& admin, FsckOptions options,
@@ -149,7 +160,7 @@ Task<Result<uint64_t>> rebuild_derived_rows(AdminClient& admin, FsckOptions opti
   fsck::ReportedFiles reported_files;
   uint64_t change_count = 0;
   for (int scan_count = 0; scan_count < kMaximumScanCount; ++scan_count) {
-    HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await admin.collect_snapshot());
+    HLFS_CO_TRY_ASSIGN(const ClusterSnapshot snapshot, co_await wait_for_services(admin, options.quiet_timeout));
     HLFS_CO_TRY_ASSIGN(FsckReport report,
                        co_await check_file_system(router.get_runtime(), admin.get_rpc(), *snapshot.map, options));
     options.blobs_to_verify.emplace();

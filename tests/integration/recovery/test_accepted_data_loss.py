@@ -23,6 +23,7 @@ def test_log_reset_repeats_no_file_id(start_cluster):
     file_ids = []
     for _ in range(3):
         cluster.start_server(0)
+        cluster.run("fsck", "--repair-names", *TIMEOUT)
         with hlfs.Client(cluster.client_config, timeout=60) as client:
             assert client.listdir("/") == []
             for index in range(20):
@@ -57,6 +58,7 @@ def test_log_reset_keeps_the_content_of_an_older_file(start_cluster):
     (directory / "log").mkdir()
     (directory / "log/reset").touch()
     cluster.start_server(0)
+    cluster.run("fsck", "--repair-names", *TIMEOUT)
     with hlfs.Client(cluster.client_config, timeout=60) as client:
         # The counted checkpoint may be that of the map group.
         if client.exists("/file"):

@@ -112,17 +112,16 @@ def test_reset_log_gives_no_wrong_answer_before_the_repair(start_cluster):
     directory.mkdir()
     (directory / "reset").touch()
     cluster.start_server(0)
-    wait_until(lambda: is_serving(cluster) or "SHARD_AWAITS_REBUILD" in cluster.get_problem_codes())
-    if not is_serving(cluster):
-        cluster.run("fsck", "--repair-names")
-    with hlfs.Client(cluster.client_config, timeout=20) as client, \
-            expect_failure("reset-log-serves-before-repair", is_intermittent=True):
-        try:
-            link_count = client.stat("/reference").st_nlink if client.exists("/reference") else 0
-            names = client.listdir("/")
-        except OSError as error:  # Other flushes can leave a half-applied handoff, for which calls time out.
-            raise AssertionError("a serving shard does not answer") from error
-        assert len(names) == link_count
+    wait_until(lambda: not (directory / "reset").exists())
+    cluster.kill_server(0)
+    cluster.start_server(0)
+    with pytest.raises(OSError) as raised, hlfs.Client(cluster.client_config, timeout=3) as client:
+        client.listdir("/")
+    assert not isinstance(raised.value, FileNotFoundError)
+    wait_until(lambda: "SHARD_AWAITS_REBUILD" in cluster.get_problem_codes())
+    cluster.run("fsck", "--repair-names", "--timeout", 60)
+    with hlfs.Client(cluster.client_config) as client:
+        assert len(client.listdir("/")) == (client.stat("/reference").st_nlink if client.exists("/reference") else 0)
 
 
 def test_copies_from_just_before_a_crash_do_not_serve_without_a_restore(machines, tmp_path):

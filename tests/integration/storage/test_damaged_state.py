@@ -81,6 +81,7 @@ def test_single_server_continues_without_its_log_on_request(start_cluster):
     directory.mkdir()
     (directory / "reset").touch()
     cluster.start_server(0)
+    cluster.run("fsck", "--repair-names", "--timeout", 60)
     with hlfs.Client(cluster.client_config, timeout=30) as client:
         assert all(client.read_bytes(f"/{name}") in (contents[f"/{name}"], b"") for name in client.listdir("/"))
     assert not (directory / "reset").exists()

@@ -18,6 +18,7 @@ def test_oversized_bucket_is_handed_off(tmp_path):
     with contextlib.ExitStack() as stack:
         stack.callback(cluster.stop)
         cluster.start()
+        cluster.run("fsck", "--repair-names", "--timeout", 60)  # The fixture has log/reset.
         names = cluster.run("ls", "/").stdout.splitlines()
         assert len(names) == NAME_COUNT
         cluster.add_servers(3)
