@@ -21,8 +21,12 @@ constexpr Duration kSeedReloadInterval = 500ms;
 // Of the requests for the first map. A silent address occupies one for kFetchTimeout.
 constexpr Duration kConcurrencyDoublingInterval = 250ms;
 constexpr size_t kMaximumConcurrency = 32;
-// So few machines may have been restored to the time before a growth, which only the other seed addresses reveal.
-constexpr int kMaximumUnconfirmedServerCount = 2;
+
+// The restore of a copy of disk format 1 draws a new creation id.
+bool are_different_clusters(const proto::ClusterMap& first, const proto::ClusterMap& second) {
+  return first.creation_id() != 0 && second.creation_id() != 0 && first.creation_id() != second.creation_id() &&
+         !has_abandoned(first, get_history_id(second)) && !has_abandoned(second, get_history_id(first));
+}
 
 }  // namespace
 
@@ -188,6 +192,7 @@ Task<Status> MapCache::wait_for_map(Duration timeout) {
   Notifier finished;
   // The first map selects the cluster, and a listed server may have the disk of an earlier one with the same keys.
   std::set<Address> tried_addresses;
+  Address first_address;
   const Instant leader_deadline = runtime_.get_time() + std::min(timeout / 2, 3 * kFetchTimeout);
   const auto request_maps = [&]() -> Task<> {
     for (Backoff backoff(runtime_, 1ms, 100ms); map_->tables().empty();) {
@@ -195,6 +200,7 @@ Task<Status> MapCache::wait_for_map(Duration timeout) {
       const bool requires_leader =
           tried_addresses.size() < seed_addresses_.size() && runtime_.get_time() < leader_deadline;
       co_await fetch_map(address, map_->version(), requires_leader);
+      if (first_address.empty() && !map_->tables().empty()) first_address = address;
       tried_addresses.insert(address);
       status = last_status_;
       if (has_error(status, ErrorCode::kUnauthenticated)) rejections.emplace(address, status.error());
@@ -231,16 +237,37 @@ Task<Status> MapCache::wait_for_map(Duration timeout) {
     const size_t limit = std::min({2 * concurrency, seed_addresses_.size(), kMaximumConcurrency});
     for (; concurrency < limit; ++concurrency) requests.spawn(request_maps());
   }
-  if (map_->servers_size() > kMaximumUnconfirmedServerCount) co_return Status{};
   requests.cancel_all();
+  co_return co_await check_other_seeds(first_address);
+}
+
+// They may have a newer map, if the first server was restored to the time before a growth, or serve another cluster.
+Task<Status> MapCache::check_other_seeds(Address first_address) {
   const ClusterMapHandle first_map = map_;
+  Status status;
+  const auto check_seed = [&](Address address) -> Task<> {
+    const Instant deadline = runtime_.get_time() + kFetchTimeout;
+    co_await fetch_map(address, first_map->version());
+    if (last_status_ || runtime_.get_time() >= deadline) co_return;
+    // A server of another cluster sends its map only to a process without a history id.
+    proto::GetMapRequest request;
+    request.set_requires_leader(true);
+    const auto reply = co_await rpc_.call(address, kGetMapMethod, request, {.timeout = deadline - runtime_.get_time()});
+    if (!reply || !are_different_clusters(*first_map, reply->update().map())) co_return;
+    status = make_error(ErrorCode::kInvalidArgument,
+                        "the configured addresses {} and {} belong to different clusters ({:016x} and {:016x}); remove "
+                        "the addresses of one of them",
+                        first_address, address, first_map->creation_id(), reply->update().map().creation_id());
+  };
+  TaskScope requests;
   // A failed request replaces seed_addresses_.
   for (const Address& address : std::set(seed_addresses_.begin(), seed_addresses_.end())) {
-    if (std::ranges::count(first_map->servers(), address, &proto::ServerRecord::address) > 0) continue;
-    requests.spawn(fetch_map(address, first_map->version()));
+    const bool is_listed = std::ranges::count(first_map->servers(), address, &proto::ServerRecord::address) > 0;
+    if (!is_listed && address != first_address) requests.spawn(check_seed(address));
   }
   co_await requests.wait_until_empty();
-  co_return Status{};
+  if (!status) HLFS_CO_TRY(replace_map({}));  // Otherwise the next wait_for_map() would succeed.
+  co_return status;
 }
 
 }  // namespace hlfs

@@ -61,11 +61,12 @@ class MapCache {
   // Starts refresh_map without waiting, unless a request is in progress.
   void start_refresh(std::optional<Address> address);
   // Refreshes until a map is known. Fails with kUnauthenticated, or with kUnreachable once `timeout` has elapsed
-  // after the resolution of the seed addresses.
+  // after the resolution of the seed addresses, or with kInvalidArgument if those lead to two serving clusters.
   Task<Status> wait_for_map(Duration timeout);
 
  private:
   Task<> fetch_map(Address address, uint64_t known_version, bool requires_leader = false);
+  Task<Status> check_other_seeds(Address first_address);
   Task<> refresh_parent(std::optional<Address> address);
   void publish_map(const ClusterMapHandle& map);
   Address select_address();

@@ -189,12 +189,14 @@ def test_upgrade_ignores_the_map_of_another_format_1_cluster(tmp_path, foreign_i
         assert map_version < 100
 
 
-def test_client_with_the_addresses_of_two_clusters_reports_no_file_as_missing(machines):
-    for index in range(2):
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_client_with_the_addresses_of_two_clusters_reports_no_file_as_missing(machines, server_count):
+    for index in (0, server_count):
         shutil.copy(machines.write_config(index), machines.admin_config)
-        machines.create_cluster(index)
+        machines.create_cluster(*range(index, index + server_count))
         machines.run("put", "-", f"/file{index}", input="content")
-    shutil.copy(machines.write_config(0, 1), machines.admin_config)
-    errors = [machines.run("ls", "/file0", check=False).stderr for _ in range(10)]
-    with expect_failure("client-uses-either-of-two-clusters", is_intermittent=True):
-        assert not any("No such file" in error for error in errors)
+    shutil.copy(machines.write_config(0, server_count), machines.admin_config)
+    for _ in range(10):
+        assert "belong to different clusters" in machines.run("ls", "/file0", check=False).stderr
+    with pytest.raises(OSError, match="belong to different clusters"), hlfs.Client(machines.admin_config) as client:
+        client.stat("/file0")
