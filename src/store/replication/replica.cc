@@ -169,8 +169,13 @@ void Replica::handle_message(proto::RaftMessage message) {
 }
 
 void Replica::handle_durable_log() {
-  const LogSequence durable_sequence = log_.get_file().get_durable_sequence();
+  LogSequence durable_sequence = log_.get_file().get_durable_sequence();
   if (unconfirmed_writes_.empty() || unconfirmed_writes_.front() > durable_sequence) return;
+  // Damage to the log's last batch looks like a torn write, and no peer could return a sole voter's entries.
+  if (node_.is_leader() && node_.get_log().get_latest_configuration().voters_size() == 1) {
+    durable_sequence = log_.seal_records();
+    if (unconfirmed_writes_.front() > durable_sequence) return;
+  }
   const Instant now = context_.runtime.get_time();
   while (!unconfirmed_writes_.empty() && unconfirmed_writes_.front() <= durable_sequence) {
     unconfirmed_writes_.pop_front();

@@ -62,6 +62,12 @@ LogSequence SharedLog::append_write(ShardId shard, proto::LogWrite write) {
   return append_record(record);
 }
 
+LogSequence SharedLog::seal_records() {
+  const SharedStateLock lock;
+  file_->request_seal();
+  return file_->get_sealed_sequence();
+}
+
 void SharedLog::set_lost_log(ShardId shard, bool has_lost_log) {
   const SharedStateLock lock;
   if (!has_lost_log) lost_entry_shards_.erase(shard);

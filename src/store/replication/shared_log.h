@@ -41,6 +41,8 @@ class SharedLog {
 
   // Appends `write` and requests a sync.
   LogSequence append_write(ShardId shard, proto::LogWrite write);
+  // Returns the sequence up to which damage to the log is detected, and lets it reach the durable one.
+  LogSequence seal_records();
   // Raises the term of the replayed state of `shard`, and appends it.
   LogSequence raise_replayed_term(ShardId shard, Term minimum_term);
   // Appends the term and the written entries after `previous_index` again, and releases the shard's earlier records.

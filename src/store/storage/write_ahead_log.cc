@@ -67,6 +67,14 @@ class SegmentedLog final : public WriteAheadLog {
     return state_.last_batch.first_sequence + state_.last_batch.record_count - 1;
   }
 
+  LogSequence get_sealed_sequence() const override { return state_.last_batch.first_sequence - 1; }
+
+  void request_seal() override {
+    if (is_writing_ || state_.last_batch.record_count == 0) return;
+    if (pending_batches_.empty()) add_pending_batch();
+    request_sync();
+  }
+
   void release_before(LogSequence sequence) override {
     HLFS_CHECK(sequence <= last_sequence_ + 1, "sequence={}, last_sequence={}", sequence, last_sequence_);
     if (sequence <= first_retained_sequence_) return;
@@ -159,6 +167,7 @@ class SegmentedLog final : public WriteAheadLog {
       co_return;
     }
     count_event<"log.synced">();
+    const bool has_advanced = header.record_count > 0 || state_.last_batch.record_count > 0;
     state_.last_batch = header;
     pending_bytes_ -= payload_bytes;
     syncs_ = {syncs_.finished_count + 1, get_sync_statistics().total_duration};
@@ -166,7 +175,7 @@ class SegmentedLog final : public WriteAheadLog {
     recycle_released_segments();
     schedule_write();
     became_durable_.notify_all();
-    if (header.record_count > 0 && handlers_.on_durable) handlers_.on_durable();
+    if (has_advanced && handlers_.on_durable) handlers_.on_durable();
   }
 
   // Only a durable release frees a segment: recovery reports a missing unreleased batch as corruption.

@@ -42,7 +42,7 @@ class WriteAheadLog {
 
   // Both run from the event loop. They may call the log, but not destroy it.
   struct Handlers {
-    // get_durable_sequence() has advanced.
+    // get_durable_sequence() or get_sealed_sequence() has advanced.
     Callback on_durable;
     // A write or a sync failed. Nothing becomes durable afterwards; the server must restart. A full disk is not a
     // failure: the log uses its spare segments, then waits until space is freed.
@@ -70,6 +70,10 @@ class WriteAheadLog {
 
   virtual LogSequence get_last_sequence() const = 0;
   virtual LogSequence get_durable_sequence() const = 0;
+  // A later write follows the records up to this one, so open() reports their damage instead of dropping them.
+  virtual LogSequence get_sealed_sequence() const = 0;
+  // Makes get_sealed_sequence() reach the present get_durable_sequence(), if necessary by a write without records.
+  virtual void request_seal() = 0;
 
   // Declares the records below `sequence` unnecessary for recovery; at most get_last_sequence() + 1. The release
   // becomes durable atomically with, or after, every record appended before this call. So a caller can append a

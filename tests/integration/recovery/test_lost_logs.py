@@ -80,6 +80,7 @@ def is_serving(cluster):
 def test_single_server_notices_damage_to_its_last_batch(start_cluster):
     cluster = start_cluster(1, 0, 1)
     cluster.wait_for_rebalance()
+    wait_for_first_flushes(cluster)  # Only flushed rows tell the server that it has no peer.
     content = os.urandom(64)
     with hlfs.Client(cluster.client_config) as client:
         client.write_bytes("/file", content)
@@ -89,10 +90,8 @@ def test_single_server_notices_damage_to_its_last_batch(start_cluster):
     process = cluster.start_server(0)
     wait_until(lambda: process.poll() is not None or is_serving(cluster)
                or "RESTORE_REQUIRED" in cluster.get_problem_codes())
-    if is_serving(cluster):
-        names = cluster.run("ls", "/").stdout.split()
-        with expect_failure("damaged-last-batch-drops-write", is_intermittent=True):
-            assert names == ["file"]
+    if is_serving(cluster):  # A flush has released that batch.
+        assert cluster.run("ls", "/").stdout.split() == ["file"]
 
 
 @pytest.mark.native_only

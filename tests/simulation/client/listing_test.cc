@@ -75,12 +75,13 @@ class ListingMemoryTest : public ClientFixture {
 TEST_F(ListingMemoryTest, ListingsBeyondTheBudgetWaitForTheStoreAndKeepTheirSnapshots) {
   constexpr size_t kAddedCount = 250;  // Their entries take more than kSmallRangeSnapshotBytes.
   std::vector<std::unique_ptr<DirectoryListing>> listings;
-  for (size_t round = 0; round < 5; ++round) {
+  // A snapshot stays large only if the next create precedes the write of the store's buffer.
+  for (size_t round = 0; round < 5 || count_new_events("listing.memory_budget_exceeded") < 3; ++round) {
+    ASSERT_LT(round, 30);
     for (size_t index = 0; index < kAddedCount; ++index)
       ASSERT_OK(run_task(first_.create_file(fmt::format("/{:0>250}", round * kAddedCount + index))));
     ASSERT_OK_AND_ASSIGN(listings.emplace_back(), run_task(second_.get_client().open_listing(kRootId)));
   }
-  EXPECT_GE(count_new_events("listing.memory_budget_exceeded"), 3);
   for (size_t round = 0; round < listings.size(); ++round) {
     size_t entry_count = 0;
     while (const size_t page_size = run_task(listings[round]->read_page()).value().size()) entry_count += page_size;
