@@ -20,8 +20,12 @@ class ReplicaSupervisor {
   // Lets this process create the group, for as long as the map says that it needs a bootstrap. Returns whether
   // the local replica has its first entry.
   bool permit_bootstrap(ShardId shard);
-  // A map of disk format 1 may be another cluster's, so only the map group, which needs it to form, passes it on.
-  bool may_spread_map() const { return maps_.get_map()->creation_id() != 0 || host_.get_status(kMapShard); }
+  // A map of disk format 1 may be another cluster's, so only the map group, which needs it to form, passes it on,
+  // and only after the UpgradeCheck.
+  bool may_spread_map() const {
+    const bool is_unconfirmed = host_.is_suspended() && identity_.get_pending_history_id() == 0;
+    return maps_.get_map()->creation_id() != 0 || (host_.get_status(kMapShard) && !is_unconfirmed);
+  }
   // Fails if this server is a sole voter and cannot write its witness, so that its groups could not add members.
   Status check_growth();
 

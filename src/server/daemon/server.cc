@@ -17,6 +17,7 @@
 #include "daemon/precopy_balancer.h"
 #include "daemon/replica_supervisor.h"
 #include "daemon/shard_dispatcher.h"
+#include "daemon/upgrade_check.h"
 #include "identity/history_service.h"
 #include "map_service/map_service.h"
 #include "map_service/precopy_plan.h"
@@ -62,8 +63,9 @@ class Server::Implementation {
         clock_synchronizer_(runtime, rpc_, maps_),
         distributor_(rpc_, maps_, options_.cluster) {
     for (ShardId shard; shard < partitions_.get_partition_count(); ++shard.value) {
-      dispatchers_.emplace_back(partitions_, shard, maps_,
-                                ServiceContext{rpc_, options_.shard, client_channels_, limits_, clock_synchronizer_, is_log_reset_pending_});
+      dispatchers_.emplace_back(
+          partitions_, shard, maps_,
+          ServiceContext{rpc_, options_.shard, client_channels_, limits_, clock_synchronizer_, is_log_reset_pending_});
     }
     register_handlers();
     tasks_.spawn(start_and_report());
@@ -171,7 +173,9 @@ class Server::Implementation {
     history_.emplace(
         runtime_, identity_, maps_, *host_,
         HistoryService::Handlers{[this] { supervisor_.reset(); }, start_supervisor, handlers.on_fatal_error});
-    HLFS_CO_TRY(co_await history_->start());
+    upgrade_check_.emplace(runtime_, rpc_, maps_, *host_, id);
+    HLFS_CO_TRY(co_await history_->start(upgrade_check_->is_required()));
+    if (upgrade_check_->is_required()) tasks_.spawn(start_replicas_after_upgrade_check());
     if (is_log_reset_pending_) tasks_.spawn(start_shards_after_log_reset());
     tasks_.spawn(update_link_role(id));
     tasks_.spawn(balance_precopy(runtime_, maps_, *host_, id, options_.cluster));
@@ -179,6 +183,11 @@ class Server::Implementation {
     if (options_.advertised_address.empty()) tasks_.spawn(verify_own_address(id));
     spdlog::info("server {} is listening on {}", id, options_.listen_address);
     co_return Status();
+  }
+
+  Task<> start_replicas_after_upgrade_check() {
+    co_await upgrade_check_->wait_for_confirmation();
+    co_await history_->confirm_map();
   }
 
   Task<> start_shards_after_log_reset() {
@@ -466,6 +475,7 @@ class Server::Implementation {
   std::optional<InspectionService> inspection_;
   std::optional<ReplicaSupervisor> supervisor_;
   std::optional<HistoryService> history_;
+  std::optional<UpgradeCheck> upgrade_check_;
   TaskScope tasks_;
 };
 

@@ -24,7 +24,7 @@ std::vector<ShardId> list_unused_replicas(const ReplicaHost& host) {
 
 }  // namespace
 
-Task<Status> HistoryService::start() {
+Task<Status> HistoryService::start(bool awaits_confirmation) {
   identity_.compare_with_witness(host_.get_initial_log_sequence());
   const ClusterMapHandle map = identity_.get_stored_map();
   const bool is_changing = map->history_id() != 0 && (map->history_id() != identity_.get_history_id() ||
@@ -34,17 +34,27 @@ Task<Status> HistoryService::start() {
     HLFS_CO_TRY(co_await enter_history(map));
   } else {
     const bool is_pending = identity_.get_pending_history_id() != 0;
-    if (is_pending || identity_.is_restored()) co_await host_.suspend_replicas();
+    awaits_confirmation_ = awaits_confirmation && !identity_.is_restored();
+    if (is_pending || identity_.is_restored() || awaits_confirmation_) co_await host_.suspend_replicas();
     if (identity_.is_restored()) {
       proto::RestorePlan plan;
       for (const ShardId shard : identity_.get_current_shards()) plan.add_current_shards(shard);
       HLFS_CO_TRY(co_await host_.apply_restore_plan(std::move(plan)));
     }
-    if (!is_pending) host_.resume_replicas();
+    if (!is_pending && !awaits_confirmation_) host_.resume_replicas();
     handlers_.on_history_started();
   }
   tasks_.spawn(follow_history());
   co_return Status();
+}
+
+Task<> HistoryService::confirm_map() {
+  const ScopeGuard lock = co_await change_mutex_.acquire();
+  if (!std::exchange(awaits_confirmation_, false) || identity_.get_pending_history_id() != 0 || is_excluded_) co_return;
+  // A new supervisor gives the resumed replicas their placements.
+  handlers_.on_history_ended();
+  host_.resume_replicas();
+  handlers_.on_history_started();
 }
 
 Task<> HistoryService::follow_history() {
@@ -100,7 +110,7 @@ Task<Status> HistoryService::enter_history(ClusterMapHandle map) {
   }
   HLFS_CO_TRY(co_await identity_.finish_history_change());
   spdlog::info("continuing in history {:016x}", map->history_id());
-  is_excluded_ = false;
+  is_excluded_ = awaits_confirmation_ = false;
   host_.resume_replicas();
   handlers_.on_history_started();
   co_return Status();

@@ -25,8 +25,10 @@ class HistoryService {
   HistoryService(Runtime& runtime, ServerIdentity& identity, MapCache& maps, ReplicaHost& host, Handlers handlers)
       : runtime_(runtime), identity_(identity), maps_(maps), host_(host), handlers_(std::move(handlers)) {}
 
-  // Must follow ReplicaHost::open() without a suspension. Calls on_history_started.
-  Task<Status> start();
+  // Must follow ReplicaHost::open() without a suspension. Calls on_history_started. With `awaits_confirmation`, the
+  // replicas stay suspended until confirm_map() or a restore, unless the directory is known to be a restored one.
+  Task<Status> start(bool awaits_confirmation);
+  Task<> confirm_map();
   Task<Result<proto::RestoreReply>> handle_restore(proto::RestoreRequest request);
 
  private:
@@ -41,6 +43,7 @@ class HistoryService {
   ReplicaHost& host_;
   const Handlers handlers_;
   bool is_excluded_ = false;  // The history is abandoned, and its successor does not list this server.
+  bool awaits_confirmation_ = false;
   Semaphore change_mutex_{1};
   TaskScope tasks_;
 };

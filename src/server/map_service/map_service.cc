@@ -36,12 +36,16 @@ void log_server_changes(const proto::ClusterMap& previous, const proto::ClusterM
 
 }  // namespace
 
-void install_replicated_map(const KeyValueReader& rows, MapCache& maps) {
-  const std::optional<std::string> row = rows.get(kMapKey);
-  if (!row) return;
+proto::ClusterMap read_logged_map(const KeyValueReader& rows, const RowOverlay& unapplied_writes) {
+  const auto write = unapplied_writes.find(std::string(kMapKey));
+  const std::optional<std::string> row = write != unapplied_writes.end() ? write->second : rows.get(kMapKey);
   proto::ClusterMap map;
-  HLFS_CHECK(map.ParseFromString(*row), "the row of the cluster map does not parse");
-  maps.install_map(std::move(map));
+  HLFS_CHECK(!row || map.ParseFromString(*row), "the row of the cluster map does not parse");
+  return map;
+}
+
+void install_replicated_map(const KeyValueReader& rows, MapCache& maps) {
+  if (proto::ClusterMap map = read_logged_map(rows, {}); map.version() > 0) maps.install_map(std::move(map));
 }
 
 MapService::MapService(Runtime& runtime, Leadership& leadership, RpcEndpoint& rpc, MapCache& maps,

@@ -8,12 +8,14 @@
 #include "map_service/map_distributor.h"
 #include "map_service/map_progress.h"
 #include "map_service/snapshot_coordinator.h"
-#include "replication/leadership.h"
+#include "replication/replica_host.h"
 
 namespace hlfs {
 
 // Installs the map that a replica of the map group has applied, if there is one.
 void install_replicated_map(const KeyValueReader& rows, MapCache& maps);
+// Returns the last map in the log or the rows of such a replica, committed or not; version 0 if there is none.
+proto::ClusterMap read_logged_map(const KeyValueReader& rows, const RowOverlay& unapplied_writes);
 
 // The references must outlive the service.
 class MapService : public LeaderService {

@@ -135,7 +135,10 @@ class HealthCheck {
     if (status && status->is_starting()) {
       add_cause("SERVER_STARTING", "server {} ({}) is reading its data directory", server.id(), server.address());
     }
-    if (status && status->is_suspended()) {
+    if (status && status->is_suspended() && status->history_id() == 0) {
+      add_cause("RESTORE_REQUIRED", "server {} waits for a restore, or for another server with its cluster map {}",
+                server.id(), status->map_version());
+    } else if (status && status->is_suspended()) {
       add_cause("RESTORE_REQUIRED", "an unfinished restore has suspended server {}", server.id());
     } else if (status && status->is_restored() && has_only_restored_logs_) {
       add_cause("RESTORE_REQUIRED", "server {} has a restored data directory", server.id());

@@ -1,5 +1,4 @@
 """A server or a data directory of another cluster changes nothing, also if both clusters have the same keys."""
-import contextlib
 import shutil
 import struct
 import tarfile
@@ -8,7 +7,6 @@ import time
 import pytest
 
 from format_fixture import FLUSHED_ROOT, LOGGED_ROOT, SERVER_COUNT, verify_tree
-from known_issues import expect_failure
 from local_cluster import REPOSITORY, LocalCluster, import_hlfs, wait_until
 from machine_support import Machines
 
@@ -180,13 +178,23 @@ def test_upgrade_ignores_the_map_of_another_format_1_cluster(tmp_path, foreign_i
         (tmp_path / "log").mkdir()
         for server_id in range(SERVER_COUNT):
             cluster.start_server(server_id)
+        if foreign_id == 0:  # After a restart of all voters, the map group waits for each of them.
+            wait_until(lambda: "another server with its cluster map 100" in cluster.run("status", check=False).stdout)
+            time.sleep(3)  # The map would spread meanwhile.
+            cluster.kill_server(0)
+            shutil.rmtree(cluster.get_data_directory(0))
+            cluster.get_data_directory(0).mkdir()
+            cluster.start_server(0)
+            cluster.wait_until_healthy()
+            with hlfs.Client(cluster.client_config) as client:
+                verify_tree(client, FLUSHED_ROOT)
+                verify_tree(client, LOGGED_ROOT)
         wait_until(lambda: len(list(tmp_path.glob("*.last-map"))) >= SERVER_COUNT - 1, 30)
         time.sleep(2)  # The remaining servers store the first map with an id.
         map_version = cluster.run_json("status")["map_version"]
     finally:
         cluster.stop()
-    with expect_failure("format-1-clusters-look-alike") if foreign_id == 0 else contextlib.nullcontext():
-        assert map_version < 100
+    assert map_version < 100
 
 
 @pytest.mark.parametrize("server_count", [1, 3])
