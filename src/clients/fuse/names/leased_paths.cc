@@ -117,6 +117,16 @@ SystemCall LeasedPaths::get_call(uint32_t thread_id) {
   return walk == nullptr ? SystemCall() : walk->call;
 }
 
+bool LeasedPaths::is_searching(uint32_t thread_id, FileId directory_id) {
+  const Walk* walk = find_walk(thread_id);
+  return walk != nullptr && walk->searched_directory_id == directory_id;
+}
+
+bool LeasedPaths::has_component(uint32_t thread_id, std::string_view name) {
+  const Walk* walk = find_walk(thread_id);
+  return walk != nullptr && walk->paths && walk->count_occurrences(name).get_total() != 0;
+}
+
 bool LeasedPaths::has_found_link_target(uint32_t thread_id) {
   const Walk* walk = find_walk(thread_id);
   return walk != nullptr && walk->has_found_link_target;
