@@ -122,6 +122,16 @@ bool LeasedPaths::is_searching(uint32_t thread_id, FileId directory_id) {
   return walk != nullptr && walk->searched_directory_id == directory_id;
 }
 
+Task<bool> LeasedPaths::checks_found_directory(uint32_t thread_id) {
+  const std::shared_ptr<Walk> walk = get_walk(thread_id);
+  co_await read_paths(thread_id, *walk);
+  const SystemCall& call = walk->call;
+  co_return !walk->may_follow_parent() && walk->symlink_targets.empty() && !call.changes_name() &&
+      client_.get_runtime().get_time() >= repetition_deadline_ &&
+      (walk->searched_directory_id != 0 || call.is_stat() || call.changes_directory() ||
+       (call.opens_file() && !call.may_create_file()));
+}
+
 bool LeasedPaths::has_component(uint32_t thread_id, std::string_view name) {
   const Walk* walk = find_walk(thread_id);
   return walk != nullptr && walk->paths && walk->count_occurrences(name).get_total() != 0;
@@ -441,6 +451,7 @@ Task<> LeasedPaths::verify_steps(Walk& walk) {
   count_event<"fuse.outdated_lease_found">();
   walk.is_outdated = true;
   walk.has_refused_search = false;
+  repetition_deadline_ = client_.get_runtime().get_time() + kCleanupInterval;
   // The kernel repeats a resolution only once.
   client_.expire_leases();
   monitor_.start_checks();

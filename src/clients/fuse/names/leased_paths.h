@@ -59,6 +59,9 @@ class LeasedPaths {
   Task<std::vector<std::string>> read_call_paths(uint32_t thread_id);
   // Whether the thread's latest request has checked the permission to search the directory.
   bool is_searching(uint32_t thread_id, FileId directory_id);
+  // Whether the call only descends, requests the attributes of the directory that it has just found, and is repeated
+  // after ESTALE.
+  Task<bool> checks_found_directory(uint32_t thread_id);
   // Whether a known path of the thread's call, or of one of its symbolic links, contains `name`.
   bool has_component(uint32_t thread_id, std::string_view name);
   // Whether the thread's latest lookup is certain to be that of the target of a link.
@@ -146,6 +149,7 @@ class LeasedPaths {
   LeasePrefetcher prefetcher_{client_, nodes_};
   boost::unordered_flat_map<uint32_t, std::shared_ptr<Walk>> walks_;  // By thread id.
   Instant next_cleanup_time_;
+  Instant repetition_deadline_;  // Until then, a call may be the repetition after an outdated lease.
 };
 
 }  // namespace hlfs
