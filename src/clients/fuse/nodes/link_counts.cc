@@ -53,6 +53,7 @@ Task<> LinkCounts::correct_count(NodeId node_id, const Attributes& file) {
   Node* node = nodes_.find_node(node_id);
   if (node == nullptr || !may_reach_zero(*node) || (file.link_count() == 0 && !has_pending_link(node_id))) co_return;
   count_event<"fuse.link_count_corrected">();
+  record_pending_link(node_id);  // Another mount may remove the remaining names before the refresh.
   node->kernel_link_count = file.link_count();
   record_stored_count(*node, file);
   NodeAddress address{.node_id = node_id, .searches_all_processes = true};
