@@ -7,6 +7,8 @@ Status: fixed in part
 - **Cause:** For a local target, [the check of the type preceded the rename](../one-copy-implementation.md#symlinks-that-replace-files), which has no such precondition.
 - **Fix:** A symlink takes an existing name with `RENAME_EXCHANGE`. The displaced file is then checked, and is removed, or exchanged back until the name has the latest file.
   Each conditional rename to a missing name uses `RENAME_NOREPLACE`. A kill between the two exchanges leaves the other program's file under the temporary name.
+- **Regression of the first version:** It compared the displaced file's identity, which the exchange changes on overlayfs, so a tester model's export could replace no entry of a lower layer. Only the type counts now
+  (`test_exported_symlink_replaces_an_entry_of_a_lower_layer`).
 - **Cost:** Two more `statx` calls and an `unlink`. 6,000 replacements took 0.46 to 0.56 s instead of 0.43 to 0.54, in three alternating runs.
 - **What remains:** File systems that refuse the flag, such as NFS and an hlfs mount. There the check still precedes the rename.
 - **Why:** Their only call that replaces a name atomically is a plain `rename`, which destroys the replaced entry unseen. An earlier `link` of that entry has the same race as the check.

@@ -255,6 +255,8 @@ Status check_replacement(const TreeEntry& replaced, const Replacement& replaceme
   return replaced.get_identity() == replacement.identity ? Status() : make_replaced_target_error();
 }
 
+bool has_content(const TreeEntry& entry) { return is_regular_file(entry.attributes) || is_directory(entry.attributes); }
+
 // The first two arguments of a call such as unlinkat.
 class TargetName {
  public:
@@ -303,16 +305,14 @@ class TargetName {
         HLFS_TRY(existing);
         HLFS_TRY(check_replacement(*existing, replacement));
         HLFS_TRY_ASSIGN(const TreeEntry source, get_sibling(source_name));
-        // Only a symlink must be unable to replace a file. An exchange would move a directory.
-        if (!is_symlink(source.attributes) || is_directory(existing->attributes)) return rename_from(source_name, 0);
+        // Only a symlink needs the permission to replace content.
+        if (!is_symlink(source.attributes) || has_content(*existing)) return rename_from(source_name, 0);
         status = rename_from(source_name, RENAME_EXCHANGE);
-        if (status) return finish_exchange(source_name, source.get_identity(), replacement);
+        if (status) return finish_exchange(source_name, source.get_identity());
         if (has_error(status, ErrorCode::kNotFound)) continue;
       }
-      // NFS and some other file systems support no flag.
-      const bool lacks_flag =
-          has_error(status, ErrorCode::kInvalidArgument) || has_error(status, ErrorCode::kNotSupported);
-      return lacks_flag ? rename_from(source_name, 0) : status;
+      // NFS and some other file systems support no flag, and overlayfs must be able to copy the displaced file up.
+      return !status && is_permanent(status.error().code) ? rename_from(source_name, 0) : status;
     }
     return make_replaced_target_error();
   }
@@ -342,12 +342,12 @@ class TargetName {
     return {};
   }
 
-  // `source_name` has the file that `new_file` has displaced. Removes that, or restores it if it must not be replaced.
-  Status finish_exchange(const std::string& source_name, FileIdentity new_file, const Replacement& replacement) const {
+  // `source_name` has the file that `new_file` has displaced. Removes that, or restores it if it has content. Its
+  // identity does not count, because the exchange changes that on overlayfs.
+  Status finish_exchange(const std::string& source_name, FileIdentity new_file) const {
     Result<TreeEntry> displaced = get_sibling(source_name);
-    Status status = displaced.and_then([&](const TreeEntry& entry) -> Status {
-      return is_directory(entry.attributes) ? make_replaced_target_error() : check_replacement(entry, replacement);
-    });
+    Status status = displaced.and_then(
+        [](const TreeEntry& entry) { return has_content(entry) ? make_replaced_target_error() : Status(); });
     if (status) {
       HLFS_TRY(change_directory(
           "unlink", [&](int directory, const char* /*path*/) { return unlinkat(directory, source_name.c_str(), 0); }));

@@ -5,11 +5,13 @@ import itertools
 import os
 import re
 import subprocess
+import time
 
 import pytest
 
 from known_issues import expect_failure
 from local_cluster import pause_processes, wait_until
+from test_sync_removals import mount_directory  # noqa: F401
 
 # The text of the symlink work/file, and whether GNU mv refuses to move it to data/file.
 SYMLINK_CASES = [("../data/file", True), ("../alias/file", True), ("chain", True), ("../data/other", False),
@@ -222,3 +224,18 @@ def test_get_of_a_symlink_keeps_a_new_file_without_rename_exchange(mounted_clust
         (directories[0] / "result").rename(target)
     with expect_failure("local-symlink-replaces-new-file", is_intermittent=True):
         assert not target.is_symlink()
+
+
+@pytest.mark.parametrize("create", [lambda path: path.symlink_to("former"), os.mkfifo, os.mknod],
+                         ids=["symlink", "fifo", "file"])
+def test_exported_symlink_replaces_an_entry_of_a_lower_layer(mounted_cluster, directories, tmp_path, create,
+                                                             mount_directory):  # noqa: F811
+    (directories[0] / "name").symlink_to("new")
+    for name in ("lower", "upper", "work"):
+        (tmp_path / name).mkdir()
+    create(tmp_path / "lower/name")
+    wait_until(lambda: time.time_ns() > (tmp_path / "lower/name").lstat().st_ctime_ns + 10**8)
+    options = ",".join(f"{name}dir={tmp_path / name}" for name in ("lower", "upper", "work"))
+    mount_directory("-t", "overlay", "-o", options, "overlay", tmp_path / "target")
+    mounted_cluster.run("sync", "--delete", f"hlfs:/{directories[0].name}", tmp_path / "target")
+    assert os.listdir(tmp_path / "target") == ["name"] and os.readlink(tmp_path / "target/name") == "new"
