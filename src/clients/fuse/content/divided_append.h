@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "client/buffer_list.h"
 #include "fuse/caller/system_call.h"
@@ -22,6 +23,13 @@ struct DividedAppend {
   // Returns nothing if the call waits for its last part. Any other call may have returned before its parts are stored.
   std::optional<Timestamp> get_write_time() const {
     return data.size() < length ? std::optional(last_part_time) : std::nullopt;
+  }
+
+  // Returns a copy of `data`, and releases `call_data`. With `adds_parts`, the remainder of that follows.
+  Buffer take_content(bool adds_parts) {
+    std::string content = std::exchange(call_data, {});
+    content.replace(0, adds_parts ? data.size() : content.size(), data);
+    return Buffer(std::move(content));
   }
 
   // Returns once the parts are stored.
@@ -58,6 +66,7 @@ struct DividedAppend {
   bool has_unknown_length = false;  // `length` is then only a limit, and the call may have returned.
   bool was_read = false;
   std::string data;
+  std::string call_data;  // The caller's buffer, if the remaining parts must be stored after a kill.
   Timestamp last_part_time = 0;
   Status status;
   Future<bool> has_ended;

@@ -126,14 +126,22 @@ Task<Status> OpenFileTable::accept_write(Caller caller, FileHandle& handle, uint
         co_return co_await acknowledge_stored_part(handle, stored, data.size());
       }
     }
+    const bool is_append = (flags & O_APPEND) != 0;
+    std::optional<std::string> call_data;
+    // After any other call, the added parts would lie beyond a position or a size at which the kernel continues.
+    if (starts_call && !is_append && call.has_explicit_offset() && call.arguments[3] == offset) {
+      // The buffer may map the page that this request has locked.
+      call_data = co_await run_with_timeout(client_.get_runtime(), kDeadlockTimeout,
+                                            page_context_.processes.read_write_data(caller.thread_id, call, length));
+    }
     if (is_stopping_) co_return make_error(ErrorCode::kIoError, "the mount is stopping");
     HLFS_CO_TRY(handle.file->check_writable());
-    const bool is_append = (flags & O_APPEND) != 0;
     const bool is_overwrite =
         !is_append && offset + length <= open_node.node.content.size_bounds.get_possible_range().minimum;
     append = open_node.divided_append = std::make_shared<DividedAppend>(caller.thread_id, call, offset, length,
                                                                         is_append, is_overwrite, has_unknown_length);
     append->data.reserve(length);
+    if (call_data && call_data->size() == length) append->call_data = std::move(*call_data);
     open_node.append_tasks.spawn(store_divided_append(caller, handle, flags, mode, std::move(reservation)));
   }
   append->data += data.get_view();
@@ -245,10 +253,11 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
   OpenNode& open_node = handle.open_node;
   const std::shared_ptr<DividedAppend> append = open_node.divided_append;
   bool is_complete = false;
+  Buffer content;  // May include the parts that a killed call has not sent.
   const ScopeGuard on_end([&] {
     open_node.divided_append.reset();
     if (!append->status) handle.append_status = handle.next_write_status = append->status;
-    const ByteRange range{append->offset, append->offset + append->data.size()};
+    const ByteRange range{append->offset, append->offset + std::max(append->data.size(), content.size())};
     if (!is_complete && append->is_overwrite) open_node.size_updater.start_dropping_pages(range);
     if (!is_complete && !append->is_overwrite) open_node.size_updater.repair_extension(range);
     append->is_stored.set_value(true);
@@ -260,10 +269,14 @@ Task<> OpenFileTable::store_divided_append(Caller caller, FileHandle& handle, in
   scope.spawn(detect_end_of_call(page_context_, open_node.node.id, *append));
   co_await append->has_ended.get_value();
   scope.cancel_all();
+  const bool may_add_parts = !append->call_data.empty();
   while (!status) {
     if (may_discard_parts(open_node) && is_being_killed(process_id)) co_return;
-    Task<Status> task = write(caller, handle, append->offset, Buffer(append->data), flags, mode, &reservation,
-                              append->get_write_time());
+    if (content.empty() || !may_add_parts)
+      content =
+          append->take_content(may_add_parts && append->data.size() < append->length && is_being_killed(process_id));
+    Task<Status> task =
+        write(caller, handle, append->offset, content, flags, mode, &reservation, append->get_write_time());
     scope.spawn(store_result(std::move(task), status, &append->store_ended));
     if (!status) co_await append->store_ended.wait();
     scope.cancel_all();

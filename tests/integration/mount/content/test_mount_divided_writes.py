@@ -8,6 +8,8 @@ import subprocess
 import sys
 import time
 
+import pytest
+
 from known_issues import expect_failure
 
 RECORD_OFFSET = mmap.PAGESIZE - 96
@@ -62,6 +64,24 @@ def test_terminated_writer_leaves_a_whole_extension(directories):
             time.sleep(0.05)
         sizes.add(os.stat(directories[1] / name).st_size % (2 * mmap.PAGESIZE))
     assert sizes <= {0, RECORD_OFFSET + RECORD_BYTES}
+
+
+@pytest.mark.parametrize("flags, length", [(os.O_RDWR, 2 * mmap.PAGESIZE), (os.O_RDWR | os.O_APPEND, 5000),
+                                           (os.O_WRONLY | os.O_APPEND, 3_000_000)],
+                         ids=["pwrite", "cached_append", "direct_append"])
+def test_terminated_writer_beside_a_reader_leaves_whole_writes(directories, flags, length):
+    remainders = set()
+    for name in map(str, range(20)):
+        (directories[0] / name).write_bytes(bytes(RECORD_OFFSET))
+        with open(directories[0] / name, "rb") as reader:
+            with run_writer(directories[0] / name, 2 * length, flags, length):
+                time.sleep(0.05)
+            content = (directories[1] / name).read_bytes()
+            assert (directories[0] / name).read_bytes() == reader.read() == content
+        remainders.add((len(content) - RECORD_OFFSET) % length)
+    with expect_failure("mount-write-is-divided", is_intermittent=True) if flags & os.O_APPEND \
+            else contextlib.nullcontext():
+        assert remainders == {0}
 
 
 def test_terminated_writer_leaves_whole_writes_at_its_position(directories):
