@@ -13,6 +13,11 @@ Status: open
   writes to another page: 55 were lost in 2 s before, and none in three runs after. It still drops pages whose bases are evicted, and all pages if a step takes 2 s.
 - **Remainder:** another mount's change drops the changed pages, and all pages of any other reader. A write past the cache drops them too.
   So does an open that was answered before that first one, if its thread is delayed in the kernel until the read has begun.
+- **Failed attempt, for a changed page:** the mount retrieved the page, and replaced the bytes that only the other mount had changed with `FUSE_NOTIFY_STORE`. Until the inode's lock was free and
+  the writebacks had arrived, neither value of such a byte counted as a store. No direct read was lost in three runs, instead of over 100 in each. But three other cases failed (one run each, on Linux 7.3):
+  - An aligned load of 8 bytes returned a mix of two writes in 503,871 of 18.5 million loads, instead of none. Each run of changed bytes needs its own notification.
+  - After both mounts had written the same bytes and called `fsync`, the mapping differed from the file in 15 of 988 rounds, instead of none.
+  - Two mounts that wrote one page and called `fsync` stalled each other for 2 s, instead of at most 20 ms, because `fsync` holds the inode's lock.
 - **No refusal:** a pin causes no request, and the read may be that of another file system. `fuse_file_mmap` sends none either.
 - **Failed attempt, for an unlock:** a thread of the mount opened the file (answered with `FOPEN_KEEP_CACHE` and `FOPEN_NOFLUSH`) and
   called `sync_file_range`, which drops nothing. The unlock test passed, but these cases, which pass without it, failed (one run each):

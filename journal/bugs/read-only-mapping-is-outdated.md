@@ -17,6 +17,21 @@ An inode also has at most 64 delegations, so the 65th mount that reads a shared 
 | `open` and `close` of a file | 0.39 to 0.74 ms | 0.83 to 1.14 ms, with a commit |
 | `fsync` beside a paused reader | 1 ms | 14.9 s |
 
+**Second attempt, a prototype:** each `fsync` or `close` after a change waits for the readers that [a `chown` reaches](new-owner-refused-on-descriptor.md), which drop their pages.
+One run each; the last two rows are medians of three alternating runs at a load average of 80.
+
+| | Present code | Prototype |
+|---|---|---|
+| Outdated loads after 30 calls of `fsync`, a second after the open | 29 | 0 |
+| Outdated loads of one mount that has just opened the file | 20 of 20 | 0 of 20 |
+| The same for four mounts | 80 of 80 | 60 of 80 |
+| Each `fsync` beside a paused reader | Below 1 ms | 300 ms, without that reader's answer |
+| A write, an `fsync`, and another mount's read of the whole file of 16 MiB | 6.3, 3.7, 3.0 ms | 44, 34, 21 ms |
+| Create, write 4 KiB, close, rename, link, `stat` | 4.6, 6.4, 5.0 ms | 6.0, 6.8, 5.4 ms |
+
+It was not kept: the home does not know most readers in their first 500 ms, and each `close` of a written file took one more round trip. A flag in the write's reply could
+avoid that round trip for a file without readers. That was not built, and would be a partial fix.
+
 **Proof that a mapping cannot be treated differently** (Linux 6.12.124, `fs/fuse/file.c`). `fuse_file_mmap` sends no request, and `fuse_file_vm_ops` resolves a fault of a cached page with `filemap_map_pages`.
 Its only refusal is `ENODEV` for `FOPEN_DIRECT_IO`, which the open would have to choose for every reader, and which fails every shared mapping. So a fix must recall all readers. That is possible, at these costs.
 
@@ -25,5 +40,4 @@ These were not built:
 | Option | Cost |
 |---|---|
 | The `fsync` waits for the subscribed readers | A reader subscribes 500 ms after its open, and again after each change or failover, so the result would remain possible. One paused `tail -f` would delay the writer for 15 s |
-| The `fsync` waits for the readers that [a `chown` reaches](new-owner-refused-on-descriptor.md) | The most promising one: a paused reader costs 300 ms, and an unshared file nothing. But each `fsync` or `close` drops all pages of every reader, where a reader now drops them at most twice per second. The readers that a `chown` misses would remain outdated |
 | A lease from each read-only open, in the leader's memory | The same delay, and every `fsync` after a failover would wait out the leases. [Read leases were deleted](../stopped-client-clocks.md#what-was-deleted) for that reason |
