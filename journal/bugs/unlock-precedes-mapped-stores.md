@@ -23,6 +23,9 @@ Status: open
 | Query of one row in a cached SQLite database of 32 MB, in WAL mode | 1.03, 1.17, 0.98 | 1.42, 1.46, 1.58 |
 | Create, write 4 KiB, close, rename, link, `stat` | 7.7, 10.0, 8.5 | 6.0, 8.8, 6.2 |
 
+The comparison also runs without a store. A tester model measured 77 ms instead of 1.0 for a lock and an unlock beside a writable mapping of 128 MiB that was only read, 422 ms instead of 2.6 with 400 MiB,
+and 178 to 216 ms instead of 3.3 for a query of an unrelated SQLite file. A read-only mapping costs nothing. The dirty counts of `/proc/PID/smaps` could skip such a mapping, but they lack a dirty page that the kernel has unmapped.
+
 **Failed attempts, which leave the remainder.** Without `/proc`, the mount cannot tell a mapped file from any other that is open with `O_RDWR`, so each unlock must treat all of those. Three alternating runs on four
 processors, at a load average of 100 to 240 on 32; times are medians in ms.
 
