@@ -18,5 +18,6 @@ Status: fixed
   | The same, unchanged | 0.44, 0.32, 0.38 | 0.30, 0.32, 0.28 |
   | With 10 later snapshots | 1.55, 1.37, 1.33 | 1.93, 1.73, 1.85 |
   | The same, after the live tree's removal | 1.40, 1.74, 3.93 | 5.24, 4.11, 4.98 |
-- **Not changed:** By the code, a kill between a copy and its lookup still hides the replacement. The return to an earlier snapshot is [another bug](sync-misses-replacement-behind-change-time.md).
+- **Errors of the first version,** found by a tester model and tested since: it missed a copy whose other name `--delete` removes, its lookup waited for a paused mount's buffered writes, and an import copied the attribute.
+- **Not changed:** By the code, a kill between a copy and its lookup still hides the replacement. On a target without extended attributes, only the first export reports it: another `mtime` would make that snapshot impossible to export. The return to an earlier snapshot is [another bug](sync-misses-replacement-behind-change-time.md).
 - **Test:** `test_sync_comparison.py::test_export_of_a_later_snapshot_notices_exchanged_directories`.

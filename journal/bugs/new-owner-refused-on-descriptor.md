@@ -20,7 +20,7 @@ A file that no other client uses needs no message. Each recorded access takes 8 
 
 **Two later fixes.** A tester model got `EPERM` on a mount that had just created the file (40 of 40), because a create recorded no access. That of an empty file now does; its first write did so anyway.
 It also got it if the other mount had written before its `fchown`: 37 of 80 rounds after the first fix. That write invalidates the attributes, so the kernel discarded the refresh.
-The mount now repeats a discarded one, and 0 of 160 rounds failed.
+The mount now repeats a discarded one, and 0 of 160 rounds failed. If the creator is paused, each `chown` within a second of the create waits 300 ms: 40 files took 1.1 s in all.
 
 **What remains.** The calls fail until the scan on a mount that does not answer for 300 ms. The home also misses a mount until its next renewal: after a failover or a move of the
 file, and if two other clients have accessed the file since an open of the last 500 ms. To register each open would cost a request. That is a refusal without an effect, but the kernel selects its errno.

@@ -9,7 +9,7 @@ Status: fixed in part
 - **Fix:** A file is also compared if it may have got its name after the copy's creation, and since a sync has last finished its directory without an error.
   An import stores that time, for each part, in the directory's hidden record. An export takes the target directory's `ctime` for it, and renews that.
 - **Cost:** An import sends two more requests for each existing directory that it changes. After an interruption or an error, the files that a run has added to such a directory are compared once.
-- **What remains:** Exports, if the directory's `ctime` has advanced too: by another program, an interrupted run or another part. Also an export that gets another source. `--verify` finds both.
+- **What remains:** Exports, if the directory's `ctime` has advanced too: by another program, an interrupted run or another part. A part that replaces one of two linked names can advance both: a tester model got 10 of 60 stale files that way. Also an export that gets another source. `--verify` finds both.
 - **Attempt that failed:** A build compared every file that may have got its name after the copy's creation. That needs no record, but after one `chmod -R` of the source, each later sync read all content.
   The table has seconds for that unchanged tree of 5,000 files of 16 KiB, in three alternating runs on four CPUs of a loaded machine.
 

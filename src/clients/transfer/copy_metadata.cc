@@ -175,6 +175,7 @@ bool remove_unsupported_xattrs(Xattrs& xattrs) {
     if (xattr.first.starts_with(kXfsAclPrefix)) return true;
     return !xattr.first.starts_with(kUserPrefix) && !(xattr.first.starts_with(kTrustedPrefix) && geteuid() == 0);
   };
+  xattrs.erase(kComparisonXattr);
   return std::erase_if(xattrs, is_unsupported) > 0;
 }
 

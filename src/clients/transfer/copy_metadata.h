@@ -41,6 +41,9 @@ Result<bool> restrict_directory(FileTree& tree, const TreeDirectory& directory, 
                                 const FileMetadata& expected);
 bool contains_acl(const Xattrs& xattrs);
 
+// Makes each later sync compare the content of the copy that has this extended attribute. No sync copies it.
+inline constexpr const char* kComparisonXattr = "user.hlfs.compare_content";
+
 // Returns the extended attributes that kArchive copies, and for a local file also its ACLs.
 Result<Xattrs> read_archived_xattrs(FileTree& tree, const std::string& path, const TreeEntry& entry);
 // Removes the ACLs, and any other namespace that the cluster or this user cannot store. Returns whether it had one.

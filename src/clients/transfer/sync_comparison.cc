@@ -1,7 +1,5 @@
 #include "transfer/sync_comparison.h"
 
-#include "transfer/sync_later_views.h"
-
 namespace hlfs {
 
 bool has_modify_time(const Attributes& target, Timestamp modify_time) {
@@ -33,7 +31,6 @@ FileMetadata make_expected_metadata(Attributes source, const Xattrs& source_xatt
 bool select_metadata_changes(FileMetadata& expected, const Attributes& target, Xattrs target_xattrs) {
   const bool has_acl = contains_acl(target_xattrs);
   remove_unsupported_xattrs(target_xattrs);
-  if (!expected.xattrs.contains(kComparisonXattr)) target_xattrs.erase(kComparisonXattr);
   for (const auto& [name, value] : target_xattrs) {
     const auto found = expected.xattrs.find(name);
     if (found == expected.xattrs.end()) {

@@ -328,7 +328,9 @@ void FileSynchronizer::apply_group(LinkGroup group) {
   std::optional<FileIdentity> linked_source = group.source_identity;
   if (kept != nullptr) {
     keep_candidate(*kept);
-    if (kept->update || kept->compared_change_time || !copies.empty()) {  // It gets a new change time.
+    const bool may_lose_name =
+        kept->link_count > kept->names.size() && (run_.options.deletes_extra_entries || kept->is_contested);
+    if (kept->update || kept->compared_change_time || !copies.empty() || may_lose_name) {  // Its change time advances.
       for (const SyncName& name : kept->names) run_.record_metadata_status(name.make_paths(), mark_copy(name, nullptr));
     }
     for (; kept->is_more_accessible && !copies.empty(); copies.pop_back()) {

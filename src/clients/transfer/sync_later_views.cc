@@ -17,6 +17,19 @@ Result<std::optional<Attributes>> find_attributes(FileTree& tree, const std::str
   return std::optional(std::move(entry->attributes));
 }
 
+// Recalls no buffered writes, because their mount may be paused. They give the file a later modification time.
+Result<std::optional<Attributes>> find_live_attributes(const BlockingClient& client, const std::string& path) {
+  ClientThread& thread = client.get_thread();
+  Result<Attributes> file = thread.run([&]() -> Task<Result<Attributes>> {
+    HLFS_CO_TRY_ASSIGN(const FileId directory_id,
+                       co_await thread.get_paths().resolve_directory(get_parent_prefix(path)));
+    co_return co_await thread.get_client().lookup({directory_id, get_last_name(path)});
+  });
+  if (!file && is_permanent(file.error().code)) return std::optional<Attributes>();
+  HLFS_TRY(file);
+  return std::optional(std::move(*file));
+}
+
 bool has_same_version(const Attributes& left, const Attributes& right) {
   return left.file_id() == right.file_id() && left.data_version() == right.data_version();
 }
@@ -41,7 +54,7 @@ Result<bool> LaterViews::has_similar_file(FileTree& snapshot, const std::string&
     return has_other_content(snapshot, view, path, progress);
   };
   HLFS_TRY_ASSIGN(FileTree* const live_tree, get_tree(0));
-  HLFS_TRY_ASSIGN(const std::optional<Attributes> live_file, find_attributes(*live_tree, path));
+  HLFS_TRY_ASSIGN(const std::optional<Attributes> live_file, find_live_attributes(live_client_.value(), path));
   if (Result<bool> result = is_similar(*live_tree, live_file); !result || *result) return result;
   const std::vector<uint64_t> snapshot_ids = list_later_snapshots();
   if (snapshot_ids.empty()) return false;

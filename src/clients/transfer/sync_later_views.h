@@ -8,9 +8,6 @@
 
 namespace hlfs {
 
-// Makes each later sync compare the content of the copy that has this extended attribute.
-inline constexpr const char* kComparisonXattr = "user.hlfs.compare_content";
-
 // The live tree, and the snapshots that follow an exported one. Connects to each at its first use. Thread-safe.
 class LaterViews {
  public:

@@ -2,13 +2,14 @@
 import json
 import os
 import shutil
+import subprocess
 import time
 from contextlib import nullcontext
 
 import pytest
 
 from known_issues import expect_failure
-from local_cluster import wait_until
+from local_cluster import pause_processes, wait_until
 from loop_disk import LoopDisk
 from test_sync import MIB, Sync, describe_tree, sync  # noqa: F401
 from test_sync_removals import create_output_files, mount_directory, pause_sync  # noqa: F401
@@ -264,6 +265,37 @@ def test_export_of_a_later_snapshot_notices_exchanged_directories(mounted_cluste
     if case == "exchanged_back":
         export.run()
     export.check_trees()
+
+
+def test_export_of_a_later_snapshot_notices_a_replacement_after_a_deleted_link(mounted_cluster, directories, tmp_path):
+    export = Sync(mounted_cluster, tmp_path, directories[0], is_import=False)
+    create_similar_directories(export.source)
+    source = export.source / "first/nested/checksum"
+    os.link(source, source.with_name("link"))
+    mounted_cluster.run("snapshot", "create", "linked")
+    source.with_name("link").unlink()
+    mounted_cluster.run("snapshot", "create", "unlinked")
+    export.run("--snapshot", "linked")
+    os.rename(export.source / "other/nested/checksum", source)
+    wait_until(lambda: time.time_ns() > source.stat().st_ctime_ns + 10**8)
+    export.run("--delete", "--snapshot", "unlinked")
+    mounted_cluster.run("sync", export.target, f"hlfs:/{directories[0].name}/restored")
+    assert os.listxattr(directories[0] / "restored/first/nested/checksum") == []
+    export.run("--delete")
+    export.check_trees()
+
+
+def test_export_of_a_snapshot_recalls_no_live_write(start_cluster, tmp_path):
+    cluster = start_cluster(1, 1)
+    (cluster.get_mount(0) / "log").write_text("line")
+    cluster.run("snapshot", "create", "daily")
+    with subprocess.Popen(["sh", "-c", "exec 3<> log; echo >&3; echo; read line"], cwd=cluster.get_mount(0),
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        writer.stdout.readline()
+        with pause_processes(cluster.get_mount_pid(0)):
+            start_time = time.monotonic()
+            cluster.run("sync", "--snapshot", "daily", "hlfs:/", tmp_path / "export")
+            assert time.monotonic() - start_time < 12  # A recall would wait for the delegation's expiry after 15 s.
 
 
 def test_import_notices_another_source_with_equal_inode_numbers(mounted_cluster, directories, tmp_path,
