@@ -19,4 +19,5 @@ Status: fixed in part
   | Export | 0.33, 0.25, 0.44 | 0.35, 0.28, 0.40 | 1.51, 1.92, 1.54 |
 - **Why a local target needs a record:** A `chmod` of the source followed by a sync leaves the same `statx` values in the target as a replacement followed by another program's change. Each read erases a record in `atime`,
   and one in an extended attribute would make every such export differ from its source.
-- **Tests:** In `test_sync_comparison.py`: `test_sync_notices_a_replacement_after_a_change_of_the_copy`, whose remaining cases are expected failures, and `test_sync_compares_no_file_that_an_earlier_run_has_added_or_checked`.
+- **Tests:** In `test_sync_comparison.py`: `test_sync_notices_a_replacement_after_a_change_of_the_copy`, `test_parts_notice_the_replacement_of_a_linked_name` and
+  `test_export_without_xattrs_notices_a_replacement_after_its_snapshot`, whose remaining cases are expected failures, and `test_sync_compares_no_file_that_an_earlier_run_has_added_or_checked`.

@@ -285,6 +285,40 @@ def test_export_of_a_later_snapshot_notices_a_replacement_after_a_deleted_link(m
     export.check_trees()
 
 
+def test_export_without_xattrs_notices_a_replacement_after_its_snapshot(mounted_cluster, directories, tmp_path,
+                                                                        mount_directory):  # noqa: F811
+    mount_directory("-t", "ramfs", "none", tmp_path / "disk")
+    export = Sync(mounted_cluster, tmp_path / "disk", directories[0], is_import=False)
+    create_similar_directories(export.source)
+    mounted_cluster.run("snapshot", "create", "without-xattrs")
+    exchange_names(export.source / "first", export.source / "other")
+    wait_until(lambda: time.time_ns() > (export.source / "other").stat().st_ctime_ns + 10**8)
+    assert "needs --verify" in export.run("--snapshot", "without-xattrs", check=False).stderr
+    export.run()
+    with expect_failure("sync-misses-replacement-behind-change-time"):
+        assert (export.target / "first/nested/checksum").read_text() == "other"
+
+
+def test_parts_notice_the_replacement_of_a_linked_name(sync):  # noqa: F811
+    def create_files(content):
+        for index in range(60):
+            (sync.source / "new").write_text(content)
+            os.utime(sync.source / "new", ns=(0, 10**18 + 1))
+            os.rename(sync.source / "new", sync.source / f"file{index}")
+
+    create_files("first")
+    for index in range(60):
+        os.link(sync.source / f"file{index}", sync.source / f"link{index}")
+    sync.run()
+    create_files("other")
+    wait_until(lambda: time.time_ns() > sync.source.stat().st_ctime_ns + 10**8)
+    for part in ("1/2", "2/2"):
+        sync.run("--part", part)
+    open_bug = expect_failure("sync-misses-replacement-behind-change-time", is_intermittent=True)
+    with open_bug if sync.operands[0].startswith("hlfs:") else nullcontext():
+        assert {path.read_text() for path in sync.target.glob("file*")} == {"other"}
+
+
 def test_export_of_a_snapshot_recalls_no_live_write(start_cluster, tmp_path):
     cluster = start_cluster(1, 1)
     (cluster.get_mount(0) / "log").write_text("line")
