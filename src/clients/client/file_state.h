@@ -105,6 +105,13 @@ class FileState : public std::enable_shared_from_this<FileState> {
     Future<Result<Attributes>> result;
   };
 
+  // A request in flight that a later one can name as its predecessor.
+  struct RunningWrite {
+    uint64_t write_id = 0;
+    Lane lane = Lane::kControl;
+    bool is_upload = false;
+  };
+
   // Unless it has expired, the home has a delegation of at least `held_mode`, with `sequence` or an earlier one. All of
   // those are active in the DelegationTable.
   struct Delegation {
@@ -136,7 +143,7 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Task<Status> wait_for_write_condition(std::function<bool()> is_satisfied);
   void send_all_writes();
   void send_sealed_writes();
-  Task<ShardResult> call_write(const PendingWrite& write, bool has_predecessor);
+  Task<ShardResult> call_write(const PendingWrite& write, std::optional<RunningWrite> predecessor);
   Task<ShardResult> write_in_order(const PendingWrite& write);
   bool retain_after_timeout(const PendingWrite& write);
   Task<ShardResult> repeat_write(const PendingWrite& write);
@@ -188,10 +195,9 @@ class FileState : public std::enable_shared_from_this<FileState> {
   Instant last_write_time_;
   std::optional<LaterChanges> later_changes_;
   size_t sent_write_count_ = 0;
-  std::set<uint64_t>
-      streamed_sequences_;  // Of the writes in flight on the bulk lane, which start in order at the home.
+  std::map<uint64_t, RunningWrite> running_writes_;  // By sequence.
   std::set<uint64_t> overdue_sequences_;
-  Notifier write_advanced_;       // A write has finished, or was added to one of those sets.
+  Notifier write_advanced_;       // A write has finished, or was added to one of those two.
   uint64_t failed_sequence_ = 0;  // The writes up to this one are no longer sent.
   uint64_t error_count_ = 0;
   uint64_t reported_error_count_ = 0;

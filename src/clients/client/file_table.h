@@ -84,6 +84,7 @@ class FileTable {
   bool is_write_limit_suspended_ = false;
   Notifier write_finished_;
   uint64_t last_handle_id_ = 0;
+  uint64_t last_write_id_ = 0;
   // Each task owns a reference to its file.
   TaskScope background_tasks_;  // Unlike write_tasks_, these do not delay a shutdown.
   TaskScope write_tasks_;

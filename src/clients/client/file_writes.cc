@@ -122,9 +122,11 @@ void FileState::send_sealed_writes() {
   }
 }
 
-Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_predecessor) {
+Task<ShardResult> FileState::call_write(const PendingWrite& write, std::optional<RunningWrite> predecessor) {
   ShardCall call = session_.make_call(Delivery::kExactlyOnce);
-  call.lane = has_predecessor ? Lane::kBulk : select_lane(write.data.size());
+  // The requests of one connection and traffic class start in order at the home.
+  call.lane = predecessor ? predecessor->lane : select_lane(write.data.size());
+  call.follows_upload = predecessor && predecessor->is_upload;
   call.payload = write.data;
   proto::Write& request = *call.request.mutable_write();
   request.set_file_id(file_id_);
@@ -139,7 +141,7 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
     call.request.mutable_delegation_change()->set_sequence(sequence);
   const std::optional<LaterChanges> later = std::exchange(later_changes_, {});
   if (later) *request.mutable_later_changes() = later->changes;
-  request.set_has_predecessor(has_predecessor);
+  if (predecessor) request.set_predecessor_id(predecessor->write_id);
   request.mutable_fence()->set_buffer_time(write.properties.fence.buffer_time);
   request.mutable_fence()->set_lapse_time(write.properties.fence.lapse_time);
   request.mutable_fence()->set_known_version(write.properties.fence.known_version);
@@ -149,12 +151,15 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
     if (later) later->result.set_value(make_overdue_error(file_id_));
     call.deadline = session_.compute_deadline();
   };
-  if (call.lane == Lane::kBulk) {
-    streamed_sequences_.insert(write.sequence);
+  // The proposal of a write with a mask does not imply those of the earlier writes, and no write overlaps an append.
+  if (write.properties.byte_mask.empty() && write.offset) {
+    request.set_write_id(++table_.last_write_id_);
+    const bool is_upload = call.follows_upload || write.data.size() > kMetadataPayloadBytes;
+    running_writes_[write.sequence] = {request.write_id(), call.lane, is_upload};
     write_advanced_.notify_all();
   }
   const ScopeGuard end_call([&] {
-    streamed_sequences_.erase(write.sequence);
+    running_writes_.erase(write.sequence);
     if (later) later->result.set_value(make_error(ErrorCode::kOutcomeUnknown));
   });
   ShardResult reply = co_await send_change(call);
@@ -164,28 +169,34 @@ Task<ShardResult> FileState::call_write(const PendingWrite& write, bool has_pred
 
 // Otherwise a reader, or a crash of this client, would expose a write without an earlier one.
 Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
-  bool may_overlap = true;
+  const bool needs_bulk_lane = select_lane(write.data.size()) == Lane::kBulk;
+  // A refusal also refuses all successors, whose payloads are then sent again. One failover should not serialize the
+  // small ones.
+  int remaining_attempt_count = needs_bulk_lane ? 1 : 2;
+  uint64_t refused_predecessor_id = 0;
   while (write.sequence > failed_sequence_) {
     const PendingWrite* const predecessor = writes_.find_predecessor(write, attributes_.size());
     if (predecessor == nullptr) break;
-    const bool is_adjacent = predecessor->offset.value_or(0) + predecessor->get_size() == write.offset;
     if (predecessor->state == PendingWrite::State::kOpen) {
       send_all_writes();
       continue;
     }
-    // The home can wait only for a write that extends the file to this offset.
-    if (!may_overlap || !is_adjacent || write.offset <= attributes_.size() ||
-        !streamed_sequences_.contains(predecessor->sequence)) {
+    const auto running = running_writes_.find(predecessor->sequence);
+    if (running == running_writes_.end() || running->second.write_id == refused_predecessor_id ||
+        remaining_attempt_count == 0 || !write.properties.byte_mask.empty() ||
+        (needs_bulk_lane && running->second.lane != Lane::kBulk)) {
       co_await write_advanced_.wait();
       continue;
     }
-    ShardResult reply = co_await call_write(write, /*has_predecessor=*/true);
+    const RunningWrite running_predecessor = running->second;
+    ShardResult reply = co_await call_write(write, running_predecessor);
     if (!has_error(reply, ErrorCode::kPastEndOfFile)) co_return reply;
     count_event<"client.write_repeated_after_predecessor">();
-    may_overlap = false;
+    refused_predecessor_id = running_predecessor.write_id;
+    --remaining_attempt_count;
   }
   if (write.sequence <= failed_sequence_) co_return Failure(last_error_.value());
-  co_return co_await call_write(write, /*has_predecessor=*/false);
+  co_return co_await call_write(write, std::nullopt);
 }
 
 // Returns whether `write` is repeated, and then marks it as overdue.

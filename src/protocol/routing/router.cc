@@ -46,7 +46,8 @@ TrafficClass select_traffic_class(const ShardCall& call) {
   if (is_from_server(request) || request.has_renew_handle() || request.has_ping() || request.has_get_report())
     return TrafficClass::kControl;
   const size_t payload_bytes = call.payload.size() + get_reply_payload_bytes(request);
-  return payload_bytes > kMetadataPayloadBytes ? TrafficClass::kClientData : TrafficClass::kMetadata;
+  const bool needs_budget = payload_bytes > kMetadataPayloadBytes || call.follows_upload;
+  return needs_budget ? TrafficClass::kClientData : TrafficClass::kMetadata;
 }
 
 Failure make_deadline_error(ErrorCode code, ShardId shard, const Error& last_error) {

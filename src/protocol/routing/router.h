@@ -35,6 +35,8 @@ struct ShardCall {
   Delivery delivery = Delivery::kIdempotent;
   Lane lane = Lane::kControl;  // kBulk for more than about 64 KiB in either direction.
   Buffer payload;
+  // Even a small payload waits for transfer budget, so that it starts after the earlier uploads of its connection.
+  bool follows_upload = false;
   Buffer reply_payload;
   // Called before a timeout with kOutcomeUnknown. It may set a later `deadline`.
   std::function<void()> extend_deadline;

@@ -4,26 +4,40 @@
 #include <map>
 #include <utility>
 
+#include "common/hint_cache.h"
 #include "common/ids.h"
 #include "runtime/synchronization.h"
 
 namespace hlfs {
 
-// The Write requests that a shard is executing, by the offset at which they end. See proto::Write::has_predecessor.
+// The Write requests that a shard is executing or has recently proposed. See proto::Write::predecessor_id.
 class RunningWrites {
  public:
+  struct RunningWrite {
+    Notifier progressed;           // It has failed, is proposed, or has changed has_reservation.
+    bool has_reservation = false;  // See confirm_sender().
+  };
+
   // The write runs until the guard is destroyed, which must not outlive this object.
-  ScopeGuard add_write(FileId file_id, uint64_t end_offset) {
-    const auto entry = writes_.emplace(std::piecewise_construct, std::tuple(file_id, end_offset), std::tuple());
+  ScopeGuard add_write(uint64_t client_id, uint64_t write_id) {
+    const auto entry = writes_.emplace(std::piecewise_construct, std::tuple(client_id, write_id), std::tuple());
     return ScopeGuard([this, entry] {
-      entry->second.notify_all();
+      entry->second.progressed.notify_all();
       writes_.erase(entry);
     });
   }
-  // Returns null unless such a write runs. The result is notified when that write has failed or is proposed.
-  Notifier* find_write(FileId file_id, uint64_t end_offset) {
-    const auto entry = writes_.find({file_id, end_offset});
+  // Returns null unless that write runs.
+  RunningWrite* find_write(uint64_t client_id, uint64_t write_id) {
+    const auto entry = writes_.find({client_id, write_id});
     return entry == writes_.end() ? nullptr : &entry->second;
+  }
+
+  void record_proposal(uint64_t client_id, FileId file_id, uint64_t write_id) {
+    proposed_write_ids_.insert({client_id, file_id}, write_id);
+  }
+  bool is_last_proposal(uint64_t client_id, FileId file_id, uint64_t write_id) {
+    const uint64_t* const proposed_id = proposed_write_ids_.find(std::pair<uint64_t, uint64_t>(client_id, file_id));
+    return proposed_id != nullptr && *proposed_id == write_id;
   }
 
   // The other writes of the file wait until the guard is destroyed. The file must have no reservation.
@@ -41,7 +55,8 @@ class RunningWrites {
 
  private:
   std::map<FileId, Notifier> reservations_;
-  std::multimap<std::pair<FileId, uint64_t>, Notifier> writes_;
+  std::multimap<std::pair<uint64_t, uint64_t>, RunningWrite> writes_;
+  HintCache<std::pair<uint64_t, uint64_t>, uint64_t> proposed_write_ids_{4096};  // By client and file.
 };
 
 }  // namespace hlfs

@@ -133,9 +133,54 @@ Task<> correct_write_time(NamespaceShard& shard, Request& request) {
   if (reply) message.set_write_time(reply->write_time());
 }
 
-bool may_have_early_time(NamespaceShard& shard, const proto::ShardRequest& message) {
-  // The predecessor's check also covers this write, because modify_time does not decrease.
-  if (!message.write().has_write_time() || message.write().has_predecessor()) return false;
+// Returns null unless the write that `message` names is running.
+RunningWrites::RunningWrite* find_running_predecessor(NamespaceShard& shard, const proto::ShardRequest& message) {
+  const proto::Write& write = message.write();
+  // Descending ids exclude a cycle of waits.
+  if (write.predecessor_id() == 0 || write.predecessor_id() >= write.write_id()) return nullptr;
+  return shard.running_writes.find_write(message.client_id(), write.predecessor_id());
+}
+
+void announce_reservation(NamespaceShard& shard, const proto::ShardRequest& message, bool has_reservation) {
+  auto* const write = shard.running_writes.find_write(message.client_id(), message.write().write_id());
+  if (write != nullptr && std::exchange(write->has_reservation, has_reservation) != has_reservation)
+    write->progressed.notify_all();
+}
+
+Task<Status> confirm_writer(NamespaceShard& shard, Request& request) {
+  announce_reservation(shard, request.message, true);
+  return confirm_sender(shard, request);
+}
+
+void release_reservation(NamespaceShard& shard, Request& request) {
+  request.reservation.reset();
+  announce_reservation(shard, request.message, false);
+}
+
+// Returns at any progress. The write confirms its sender together with its predecessor, instead of a round trip later.
+// It blocks the readers only while that one does.
+Task<Status> wait_for_predecessor(NamespaceShard& shard, Request& request) {
+  RunningWrites::RunningWrite* const predecessor = find_running_predecessor(shard, request.message);
+  HLFS_CHECK(predecessor != nullptr, "write_id={} was suspended after its check", request.message.write().write_id());
+  if (!predecessor->has_reservation) {
+    release_reservation(shard, request);
+  } else if (needs_confirmation(shard, request)) {
+    co_return co_await confirm_writer(shard, request);
+  }
+  const uint64_t marker_count = shard.accesses.get_marker_count();
+  co_await predecessor->progressed.wait();
+  // A snapshot waits for no reservation.
+  if (marker_count != shard.accesses.get_marker_count()) release_reservation(shard, request);
+  co_return Status{};
+}
+
+bool may_have_early_time(NamespaceShard& shard, const Request& request) {
+  const proto::ShardRequest& message = request.message;
+  // The predecessor's check also covers this write, because modify_time does not decrease. That of a large write has
+  // often finished during the transfer.
+  const bool is_covered = find_running_predecessor(shard, message) != nullptr ||
+                          (message.write().predecessor_id() != 0 && is_renewable(request.call.get_payload().size()));
+  if (!message.write().has_write_time() || is_covered) return false;
   return Duration(shard.router.get_clock().get_wall_time() - message.hybrid_time()) > kClockLagTolerance;
 }
 
@@ -226,10 +271,9 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
   ScopeGuard registration;
   bool keeps_modify_time = false;
   bool has_queried_order = false;
-  if (!message.is_append() && !data.empty()) {
-    registration = shard.running_writes.add_write(FileId{message.file_id()}, message.offset() + data.size());
-  }
-  if (may_have_early_time(shard, request.message)) co_await correct_write_time(shard, request);
+  const uint64_t client_id = request.message.client_id();
+  if (message.write_id() != 0) registration = shard.running_writes.add_write(client_id, message.write_id());
+  if (may_have_early_time(shard, request)) co_await correct_write_time(shard, request);
   // Each suspension restarts the loop, because the size, and with it the offset of an append, may have changed.
   while (true) {
     HLFS_CO_TRY_ASSIGN(Inode inode,
@@ -241,9 +285,11 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     }
     uint64_t offset = message.is_append() ? inode.get_attributes().size() : message.offset();
     HLFS_CO_TRY(validate_write(offset, data.size()));
-    const bool awaits_predecessor = message.has_predecessor() && offset > inode.get_attributes().size();
+    const bool awaits_predecessor =
+        message.predecessor_id() != 0 &&
+        !shard.running_writes.is_last_proposal(client_id, inode.get_id(), message.predecessor_id());
     // A predecessor that has not started may need this request's transfer budget, or never arrive.
-    if (awaits_predecessor && shard.running_writes.find_write(inode.get_id(), offset) == nullptr) {
+    if (awaits_predecessor && find_running_predecessor(shard, request.message) == nullptr) {
       co_return make_error(ErrorCode::kPastEndOfFile);
     }
     restart_expired_delegation(shard, request.message.client_id(), inode);
@@ -291,19 +337,17 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     }
     if (awaits_predecessor) {
       count_event<"content.write_waited_for_predecessor">();
-      Notifier* const predecessor = shard.running_writes.find_write(inode.get_id(), offset);
-      HLFS_CHECK(predecessor != nullptr, "the write at offset={} was suspended after its check", offset);
-      co_await predecessor->wait();
+      HLFS_CO_TRY(co_await wait_for_predecessor(shard, request));
       continue;
     }
     if (Notifier* const progressed = shard.active_moves.find_write_delay(inode.get_id())) {
-      request.reservation.reset();
+      release_reservation(shard, request);
       // A longer wait would keep the transfer budget of the request from other files.
       if (co_await wait_with_timeout(shard.runtime, *progressed, kPeerTimeout)) continue;
       co_return make_error(ErrorCode::kConflict, "the move of file_id={} delays its writes", inode.get_id());
     }
     if (needs_confirmation(shard, request)) {
-      HLFS_CO_TRY(co_await confirm_sender(shard, request));
+      HLFS_CO_TRY(co_await confirm_writer(shard, request));
       continue;
     }
     const Timestamp write_time = get_write_time(shard, message);
@@ -326,6 +370,7 @@ Task<Status> handle_write(NamespaceShard& shard, Compactor& compactor, Request& 
     remove_privileges(message.privilege_removal(), inode);
     if (!needs_recall_for_later_changes(request.message, inode)) apply_attributes(message.later_changes(), inode);
     count_written_bytes(shard, request.rows, inode.get_id(), old_bytes, inode.get_attributes().allocated_bytes());
+    if (message.write_id() != 0) shard.running_writes.record_proposal(client_id, inode.get_id(), message.write_id());
     commit_inode(shard, request, inode);
     co_return Status{};
   }

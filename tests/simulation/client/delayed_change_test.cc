@@ -333,10 +333,8 @@ TEST_F(SenderConfirmationTest, QueuedBlocksOfASlowWriterDoNotDelayAReader) {
 TEST_F(SenderConfirmationTest, SmallWritesThatFillASlowLinkFinishBesideAReader) {
   ASSERT_OK(run_task(file_->truncate(kTransferBlockBytes)));
   cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 125'000);
-  // Only writes with a mask are sent concurrently. With it, each has 16,002 bytes.
-  for (uint64_t index = 0; index < 60; ++index) {
-    ASSERT_OK(run_task(file_->write_masked(index << 16, Buffer(std::string(14'224, 's')), std::string(1778, '\xff'))));
-  }
+  for (uint64_t index = 0; index < 60; ++index)
+    ASSERT_OK(run_task(file_->write(index << 16, Buffer(std::string(16'000, 's')))));
   tasks_.spawn(store_result(file_->flush(), status_));
   for (const Instant deadline = simulator_.get_time() + 2min; !status_ && simulator_.get_time() < deadline;) {
     ASSERT_OK(run_task(second_.get_attributes("/file")));
