@@ -55,7 +55,7 @@ class SyncRun {
         options(sync_options),
         progress(transfer_progress) {}
 
-  bool is_stopped() const { return is_aborted || is_target_full || progress.is_canceled; }
+  bool is_stopped() const { return is_aborted || (is_target_full && !is_scanning) || progress.is_canceled; }
   // Whether this part has the file with the listed id `key`.
   bool is_own_file(uint64_t key) const {
     return (key * 0x9e3779b97f4a7c15 >> 32) % options.part_count == options.part_index;
@@ -107,7 +107,8 @@ class SyncRun {
   Timestamp ancestor_rename_time = 0;  // The latest one of the directories above a source in the cluster.
 
   bool defers_replacements = false;
-  PathSet deferred_paths;  // Of the source. Read only after the walk.
+  bool is_scanning = false;  // The walk only looks for the extra entries of a full target.
+  PathSet deferred_paths;    // Of the source. Read only after the walk.
   std::atomic<bool> has_source_changed = false;
   std::atomic<bool> is_aborted = false;
   std::atomic<bool> is_target_full = false;

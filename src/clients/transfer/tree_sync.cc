@@ -38,6 +38,7 @@ class TreeSynchronizer {
     run_.pool.finish_jobs();
     files_.finish_link_groups();
     if (!run_.is_stopped() && !run_.may_lack_files()) check_listings();
+    if (run_.is_target_full) scan_full_target();
     if (parts_) run_.record_status(run_.root_paths, finish_removals());
     remover_.discard_extra_entries();
     parts_.reset();  // The last reference to the root's visit.
@@ -71,6 +72,18 @@ class TreeSynchronizer {
         }};
     walk_directories(source_, run_.root_paths.source, visitor, run_.pool, run_.is_aborted);
     if (hash != listings_hash_) run_.has_source_changed = true;
+  }
+
+  // The walk has stopped, possibly before the extra entries whose space a repetition needs.
+  void scan_full_target() {
+    if (!options_.deletes_extra_entries || !parts_ || run_.may_lack_files() || !run_.deferred_paths.empty()) return;
+    remover_.discard_extra_entries();
+    listings_hash_ = 0;
+    run_.is_scanning = true;
+    if (!run_.is_stopped()) run_.record_status(run_.root_paths, sync_root());
+    run_.pool.finish_jobs();
+    if (!run_.is_stopped() && !run_.may_lack_files()) check_listings();
+    run_.is_scanning = false;
   }
 
   // An extra entry can be the old name of a new copy, so it stays until that is durable. A full target needs its space.
@@ -124,6 +137,7 @@ class TreeSynchronizer {
     if (run_.is_shared_mount(source_, paths.source, source)) return make_shared_mount_error();
     Result<OpenEntry> target = make_error(ErrorCode::kNotFound);
     if (is_listed_in_target) target = target_.open_child(parent->target, name.name, FinalSymlink::kNoFollow);
+    if (target && !is_directory(target->attributes) && run_.is_scanning) target = make_error(ErrorCode::kNotFound);
     if (target && !is_directory(target->attributes)) {
       HLFS_TRY(remover_.check_replacement(name, source, *target));
       if (run_.defer_replacement(name)) return {};
@@ -173,7 +187,7 @@ class TreeSynchronizer {
     const TreeDirectory source_handle = make_directory_handle(paths.source, source);
     HLFS_TRY_ASSIGN(std::vector<DirectoryEntry> entries, source_.list_entries(source_handle));
     record_listing(paths.source, source, entries);
-    if (is_new) {
+    if (is_new && !run_.is_scanning) {
       target = create_directory(parent.get(), paths.target);
       if (!target && !options_.is_dry_run) return Failure(target.error());
     }
@@ -210,9 +224,13 @@ class TreeSynchronizer {
 
   Result<SyncVisitPointer> begin_visit(const SyncVisitPointer& parent, const CopyPaths& paths, const OpenEntry& source,
                                        const Result<OpenEntry>& target, bool is_new) {
-    HLFS_TRY_ASSIGN(FileMetadata metadata, read_expected_metadata(run_, paths.source, source));
     auto visit = std::make_unique<SyncVisit>(make_directory_handle(paths.source, source), TreeDirectory{paths.target});
     visit->parent = parent.get();
+    if (run_.is_scanning) {
+      if (target) HLFS_TRY(attach_target(*visit, *target));
+      return SyncVisitPointer(visit.release(), [parent](const SyncVisit* released) { delete released; });
+    }
+    HLFS_TRY_ASSIGN(FileMetadata metadata, read_expected_metadata(run_, paths.source, source));
     HLFS_TRY(resolve_directory_origin(run_, *visit, source, target, is_new));
     SyncAction action = is_new ? SyncAction::kCopy : SyncAction::kKeep;
     if (target) {
@@ -233,9 +251,8 @@ class TreeSynchronizer {
     });
   }
 
-  // Before `target` receives files, takes away each permission that the source lacks. Returns whether it differed from
-  // `metadata`, which is reduced to the necessary changes.
-  Result<bool> prepare_target(SyncVisit& visit, const OpenEntry& target, FileMetadata& metadata) {
+  // Lets `visit` list `target`.
+  Status attach_target(SyncVisit& visit, const OpenEntry& target) {
     visit.target = make_target_handle(visit.target.path, target);
     visit.target.may_add_owner_access = true;
     visit.is_on_other_mount = run_.is_on_other_mount(target);
@@ -250,6 +267,13 @@ class TreeSynchronizer {
       HLFS_TRY(target_.set_directory_metadata(visit.target, {.mode = mode | S_IRWXU}));
       visit.is_modified = true;
     }
+    return {};
+  }
+
+  // Before `target` receives files, takes away each permission that the source lacks. Returns whether it differed from
+  // `metadata`, which is reduced to the necessary changes.
+  Result<bool> prepare_target(SyncVisit& visit, const OpenEntry& target, FileMetadata& metadata) {
+    HLFS_TRY(attach_target(visit, target));
     // The root can be a symlink.
     HLFS_TRY_ASSIGN(Xattrs xattrs, read_archived_xattrs(target_, visit.target.path + "/.", target));
     if (!options_.is_dry_run) {
@@ -274,7 +298,7 @@ class TreeSynchronizer {
       const bool has_target = extra_names.erase(entry.name) > 0;
       if (entry.type == proto::FILE_TYPE_DIRECTORY) {
         run_.add_job({visit, entry.name}, std::bind_front(&TreeSynchronizer::sync_subdirectory, this, has_target));
-      } else if (run_.is_own_file(entry.file_id)) {
+      } else if (run_.is_own_file(entry.file_id) && !run_.is_scanning) {
         (has_target ? common_names : new_names).push_back(entry.name);
       }
     }

@@ -449,6 +449,29 @@ def test_sync_frees_a_full_target_for_its_repetition(mounted_cluster, directorie
     assert (len(os.listdir(export.target / "new")), (export.target / "old").exists()) == (14, False)
 
 
+@pytest.mark.parametrize("new_path", ["new", "runs/new/directory/file"])
+def test_sync_frees_the_space_of_each_directory_of_a_full_target(
+    mounted_cluster, directories, tmp_path, mount_directory, new_path
+):
+    mount_directory("-t", "tmpfs", "-o", "size=1m,nr_inodes=10k", "none", tmp_path / "disk")
+    export = Sync(mounted_cluster, tmp_path / "disk", directories[0], is_import=False)
+    runs = [export.source / f"runs/{index}" for index in range(200)]
+    for run in runs:
+        run.mkdir(parents=True)
+        (run / "old").write_text("content")
+        (run / "kept").touch()
+    export.run()
+    for run in runs:
+        (run / "old").unlink()
+    (export.source / new_path).parent.mkdir(parents=True, exist_ok=True)
+    (export.source / new_path).write_bytes(b"x" * (1000 << 10))
+    result = export.run("--delete", "--jobs", "1", check=False)
+    assert (result.returncode, "changed" in result.stderr) == (1, False)
+    assert [len(list(export.target.glob(f"runs/*/{name}"))) for name in ("old", "kept")] == [0, len(runs)]
+    export.run("--delete")
+    assert (export.target / new_path).stat().st_size == 1000 << 10
+
+
 def test_sync_without_parts_removes_the_records_of_parts(sync):  # noqa: F811
     sync.run("--part", "2/3")
     sync.run()
