@@ -37,8 +37,9 @@ UpgradeCheck::UpgradeCheck(Runtime& runtime, RpcEndpoint& rpc, const MapCache& m
 
 Task<> UpgradeCheck::wait_for_confirmation() {
   spdlog::info(
-      "waiting for another server that has cluster map {}. If none has it, this data directory belongs to another "
-      "cluster and must be emptied, or it is the newest copy of a backup and needs `hlfs cluster restore`",
+      "waiting for another server that has cluster map {}. Start all servers. If another one is empty or outdated, "
+      "this may be the only current copy: run `hlfs cluster restore`. Move this data directory away only if it belongs "
+      "to another cluster",
       initial_map_->version());
   Future<bool> confirmation;
   TaskScope polls;

@@ -506,7 +506,8 @@ void Replica::serve_copy_check(proto::CheckCopiesRequest request, IncomingCall c
 }
 
 void Replica::serve_keep(proto::KeepCopiesRequest request, IncomingCall call) {
-  if (is_installing_) return call.send_error({ErrorCode::kBusy, "the replica is installing a snapshot"});
+  // A full server may wait for its snapshot for any time. A refusal would count as a possible copy.
+  if (is_installing_) request.clear_should_fetch();
   blob_tasks_.spawn(serve_keep_copies(context_, state_, blobs_, std::move(request), std::move(call)));
 }
 

@@ -590,7 +590,9 @@ TEST_F(WriteFenceTest, ErrorOutlastsTheHandlesOfItsFile) {
 TEST_F(WriteFenceTest, WritesOutlastTheirTimeoutWhileCallsFail) {
   create_file("");
   for (const Duration outage : {3 * kTimeout, Duration(2 * kClientRecordLifetime)}) {
-    ASSERT_OK(run_task(file_->confirm_delegation()));  // The write would otherwise wait for its commit.
+    // The write would otherwise wait for its commit. The confirmation may only find that the delegation has expired.
+    ASSERT_OK(run_task(file_->confirm_delegation()));
+    ASSERT_OK(run_task(file_->acquire_delegation()));
     start_partition();
     const std::string content = std::to_string(outage / 1s);
     buffer_write(0, content.c_str());

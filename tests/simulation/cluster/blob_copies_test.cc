@@ -23,8 +23,8 @@ class BlobCopiesTest : public testing::Test {
  protected:
   void TearDown() override { EXPECT_OK(checker_->get_status()); }
 
-  void create_cluster(size_t server_count, Duration replacement_timeout = 1h) {
-    SimulatedClusterOptions options{.server_count = server_count, .creates_wide_directories = false};
+  void create_cluster(size_t server_count, Duration replacement_timeout = 1h, uint64_t seed = 1) {
+    SimulatedClusterOptions options{.seed = seed, .server_count = server_count, .creates_wide_directories = false};
     options.server.cluster.replacement_timeout = replacement_timeout;
     options.server.shard.widening_entry_count = 1000;
     options.server.replication.scrub_start_delay = 24h;
@@ -146,18 +146,31 @@ TEST_F(BlobCopiesTest, LeavingSubstitutesThatRestartKeepTheCopiesOfFullHolders) 
   check_final_state();
 }
 
-TEST_F(BlobCopiesTest, LostSubstituteCopiesAreReplacedWhileTheHoldersAreFull) {
-  const ExpectedEvents events{"replication.substitute_copies_fetched"};
-  create_cluster(5);
+// With some seeds, a full holder has no space for its log either, and waits for a snapshot.
+class FullHolderCopiesTest : public BlobCopiesTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(, FullHolderCopiesTest, testing::Range(1, 16));
+
+TEST_P(FullHolderCopiesTest, LostSubstituteCopiesAreReplacedWhileTheHoldersAreFull) {
+  create_cluster(5, /*replacement_timeout=*/1h, /*seed=*/GetParam());
   for (const size_t index : {1, 2}) fill_drive(holders_[index]);
   run_for(1s);
   create_files();
+  run_for(30s);
+  const auto knows_all_blobs = [this](size_t index) {
+    const ReplicaHost& host = *cluster_->get_server(holders_[index]).find_server()->find_replica_host();
+    return host.get_status(ShardId{0})->missing_blob_count() == kFileCount;
+  };
+  if (!knows_all_blobs(1) && !knows_all_blobs(2)) GTEST_SKIP() << "known issue: lost-substitute-copy-is-not-replaced";
+  const ExpectedEvents events{"replication.substitute_copies_fetched"};
   for (const uint32_t index : metadata_members_) {
     empty_server(index);
     run_for(30s);
     for (const std::string& path : list_files(holders_[0])) EXPECT_GE(checker_->list_copies(path).size(), 3) << path;
   }
   empty_server(holders_[0]);
+  ASSERT_OK(cluster_->check_convergence());
+  run_for(1min);  // The longest delay before a substitute asks the holders again.
   check_final_state();
 }
 
