@@ -30,6 +30,6 @@ before each name, and before that directory is locked. The mount can delay it, a
 | [unreadable-rename-sees-both-names](bugs/unreadable-rename-sees-both-names.md) | The lookups equal those of two `stat` calls, for which `ENOENT` would be wrong | `fs/namei.c`: `do_renameat2`, `filename_create`, `may_lookup`; `fs/fuse/dir.c`: `fuse_permission` | **Holds only in part:** the requests are equal, but `ENOENT` is right for a `stat` that began while the target was absent. The mount could delay later `GETATTR`s of the target's directory, and answer the earlier callers as of the source's lookup. That needs the target's state at that time, and a timeout, since not every `GETATTR` is followed by a lookup |
 | [read-only-mapping-is-outdated](bugs/read-only-mapping-is-outdated.md) | No request distinguishes a mapping from another reader | `fs/fuse/file.c`: `fuse_file_mmap` | **No proof, only two attempts.** `mmap` does send no request. A delegation for each reader gave right answers and was rejected for its cost. A prototype that recalls the readers that a `chown` reaches was right for one reader, but left 60 of 80 loads of four new readers outdated. A version without its round trip for unshared files was not built |
 | [mapped-writes-visible-late](bugs/mapped-writes-visible-late.md) | An exit waits for no request, so nothing can be refused | `fs/fuse/file.c`: `fuse_vma_close`, `fuse_page_mkwrite`, `fuse_writepages_send`, `fuse_file_release`, `fuse_file_put` | **Holds only in part:** confirmed that the exit waits for neither the writeback's reply nor `RELEASE`. The home could still refuse other mounts' opens while the delegation is unresolved. That was not tried; after a mount's death it would last until an operator ends it |
-| [unlock-precedes-mapped-stores](bugs/unlock-precedes-mapped-stores.md) | None | `fs/fuse/dev.c`: `fuse_retrieve`; `fs/fuse/file.c`: `fuse_launder_folio` (6.12) | **No proof; fixed in part.** The unlock is a request, and the mount now first collects the stores in the mappings that `/proc/PID/maps` shows for the caller. The remainder has only failed attempts: a comparison of all files made a SQLite query 60 to 90 times slower, and a collection in a process with `O_DIRECT` lost direct reads |
+| [unlock-precedes-mapped-stores](bugs/unlock-precedes-mapped-stores.md) | None | `fs/fuse/dev.c`: `fuse_retrieve`; `fs/fuse/file.c`: `fuse_launder_folio` (6.12) | **No proof, only failed attempts.** The unlock is a request, so the mount can first collect the stores of its other files. A comparison of all files made a SQLite query 60 to 90 times slower, and an invalidation lost direct reads. Selecting the files by `/proc/PID/maps` gave right answers, and was undone: it lost direct reads too, and made an unlock beside a large mapping over 70 times slower |
 | [later-write-is-visible-first](bugs/later-write-is-visible-first.md) | None | Nothing; library clients have it too | **No proof; fixed in part.** The client now commits all writes of a file in order. What remains is a mount's cached page, which is dropped only after the reply that reveals the later write. Dropping the other pages before that reply was not tried |
 | [link-after-denied-repetition-links-other-file](bugs/link-after-denied-repetition-links-other-file.md) | The kernel denies the repetition without a request | `fs/namei.c`: `do_linkat`, `vfs_link`; `fs/fuse/dir.c`: `fuse_permission` | **Refuted, and fixed.** No `LINK` arrives, but the denial follows from the mount's own reply to a `GETATTR`, at which the mount now marks its refusal. A killed repetition has no proof and no reproduction |

@@ -25,7 +25,6 @@ class FakeProcessInspector final : public ProcessInspector {
   std::optional<SchedulingState> read_scheduling_state(uint32_t) override { return scheduling_state; }
   Task<ProcessorTime> read_processor_time(uint32_t) override { co_return processor_time; }
   Task<std::vector<FileMapping>> list_writable_mappings(uint32_t) override { co_return {}; }
-  Task<bool> has_direct_descriptor(uint32_t) override { co_return false; }
 
   std::optional<SchedulingState> scheduling_state;
   ProcessorTime processor_time;

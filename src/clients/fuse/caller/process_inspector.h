@@ -62,12 +62,10 @@ class ProcessInspector {
 
   // Returns nothing if the thread does not exist.
   virtual std::optional<SchedulingState> read_scheduling_state(uint32_t thread_id) = 0;
-  // These four may wait for a FLUSH of the thread's process. The first returns nothing if the thread is not blocked.
+  // These three may wait for a FLUSH of the thread's process. The first returns nothing if the thread is not blocked.
   virtual Task<std::optional<SystemCall>> sample_call(uint32_t thread_id) = 0;
   virtual Task<ProcessorTime> read_processor_time(uint32_t thread_id) = 0;
   virtual Task<std::vector<FileMapping>> list_writable_mappings(uint32_t thread_id) = 0;
-  // Whether the thread can read a file of any file system with O_DIRECT.
-  virtual Task<bool> has_direct_descriptor(uint32_t thread_id) = 0;
 };
 
 }  // namespace hlfs

@@ -103,21 +103,6 @@ Task<std::vector<FileMapping>> ProcfsInspector::list_writable_mappings(uint32_t 
   return threads_.run([thread_id, device = device_] { return read_writable_mappings(thread_id, device); });
 }
 
-Task<bool> ProcfsInspector::has_direct_descriptor(uint32_t thread_id) {
-  return threads_.run([thread_id] {
-    const std::string path = fmt::format("/proc/{}/fdinfo/", thread_id);
-    bool is_found = false;
-    visit_numbered_entries(path, [&](int, const char* name) {
-      std::string skipped;
-      int flags = 0;
-      // The file begins with "pos: POSITION flags: FLAGS".
-      std::ifstream(path + name) >> skipped >> skipped >> skipped >> std::oct >> flags;
-      is_found |= (flags & O_DIRECT) != 0 && (flags & O_ACCMODE) != O_WRONLY;
-    });
-    return is_found;
-  });
-}
-
 Task<std::optional<std::vector<std::string>>> ProcfsInspector::read_paths(uint32_t thread_id, SystemCall call) {
   return executor_.run([thread_id, call] { return read_path_arguments(thread_id, call); });
 }

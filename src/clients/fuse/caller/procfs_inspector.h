@@ -35,7 +35,6 @@ class ProcfsInspector final : public ProcessInspector {
   Task<std::optional<SystemCall>> sample_call(uint32_t thread_id) override;
   Task<ProcessorTime> read_processor_time(uint32_t thread_id) override;
   Task<std::vector<FileMapping>> list_writable_mappings(uint32_t thread_id) override;
-  Task<bool> has_direct_descriptor(uint32_t thread_id) override;
 
  private:
   EventLoop& loop_;

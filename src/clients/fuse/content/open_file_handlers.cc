@@ -37,7 +37,7 @@ Task<Status> change_lock(MountedFileSystem& file_system, FileHandle& handle, uin
   // It does not mark an OFD lock either. The caller is not in execve, whose FLUSH has released the owner's locks.
   if (may_weaken_record_lock && open_files.get_writers().has_other_writer(lock.process_id))
     lock.may_be_inherited = !(co_await file_system.get_state().processes.read_call(thread_id)).changes_process_lock();
-  co_return co_await open_files.change_lock(handle, lock, std::move(is_canceled), thread_id);
+  co_return co_await open_files.change_lock(handle, lock, std::move(is_canceled));
 }
 
 void start_lock_change(fuse_req_t request, const fuse_file_info* info, FileLock lock, bool may_wait) {
@@ -55,9 +55,6 @@ Task<Status> close_descriptor(RequestContext& context, FileHandle& handle, uint6
   const bool holds_lock = handle.file->holds_record_lock(lock_owner);
   const bool is_exit =
       (holds_lock || handle.file->has_overdue_write()) && (thread_id == 0 || is_thread_exiting(thread_id));
-  // The RELEASE that ends an flock or an OFD lock names no thread.
-  if (!is_exit && (holds_lock || handle.file->has_own_locks()))
-    co_await context.file_system.get_open_files().publish_other_mappings(handle, thread_id);
   const Status status = co_await context.file_system.get_open_files().flush(
       handle, lock_owner, is_exit, holds_lock ? read_process_id(thread_id) : 0);
   // An exit, an execve, dup2 and close_range discard the result.

@@ -1,7 +1,4 @@
 // The requests of OpenFileTable that take or release file locks.
-#include <map>
-
-#include "client/inode_number.h"
 #include "fuse/content/open_file_table.h"
 
 namespace hlfs {
@@ -11,8 +8,7 @@ constexpr Duration kReadPollInterval = 1ms;
 
 }  // namespace
 
-Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled,
-                                        uint32_t thread_id) {
+Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled) {
   OpenNode& open_node = handle.open_node;
   OpenFile& file = *handle.file;
   open_node.may_be_database = true;
@@ -22,11 +18,11 @@ Task<Status> OpenFileTable::change_lock(FileHandle& handle, FileLock lock, std::
   while (open_node.closing_count != 0) co_await handle_closed_.wait();
   // A shared lock may replace an exclusive one.
   const bool may_convert = lock.mode == proto::LOCK_MODE_SHARED && file.holds_lock();
-  if (lock.mode == proto::LOCK_MODE_UNLOCKED || may_convert) co_await publish_mapped_writes(handle, thread_id);
+  if (lock.mode == proto::LOCK_MODE_UNLOCKED || may_convert) co_await publish_mapped_writes(handle);
   if (lock.is_flock && lock.mode == proto::LOCK_MODE_EXCLUSIVE && file.has_own_locks() &&
       has_error(co_await file.change_lock(lock), ErrorCode::kWouldBlock)) {
     // As flock_lock_inode does. Two holders that convert their shared locks would otherwise wait for each other.
-    co_await publish_mapped_writes(handle, thread_id);
+    co_await publish_mapped_writes(handle);
     HLFS_CO_TRY(co_await file.release_locks(lock.owner, /*is_flock=*/true));
   }
   Task<Status> task = is_canceled ? file.wait_for_lock(lock, std::move(is_canceled)) : file.change_lock(lock);
@@ -72,8 +68,7 @@ Task<Status> OpenFileTable::flush(FileHandle& handle, uint64_t lock_owner, bool 
 Task<Status> OpenFileTable::release_file(FileHandle& handle) {
   ++handle.open_node.closing_count;
   co_await handle.open_node.wait_for_divided_append();
-  if (handle.file->has_own_locks() && handle.file->holds_lock())
-    co_await publish_mapped_writes(handle, /*thread_id=*/0);
+  if (handle.file->has_own_locks() && handle.file->holds_lock()) co_await publish_mapped_writes(handle);
   const Status status = co_await handle.file->close(/*keeps_error=*/!handle.has_returned_close_error);
   --handle.open_node.closing_count;
   handle_closed_.notify_all();
@@ -82,47 +77,9 @@ Task<Status> OpenFileTable::release_file(FileHandle& handle) {
   co_return status;
 }
 
-Task<> OpenFileTable::publish_mapped_writes(FileHandle& handle, uint32_t thread_id) {
-  co_await publish_other_mappings(handle, thread_id);
+Task<> OpenFileTable::publish_mapped_writes(FileHandle& handle) {
   co_await handle.get_page_cache().collect_stores_cheaply({});
   co_await flush_databases(handle);
-}
-
-// No request tells which files are mapped, and a comparison of all that are open with O_RDWR would be too slow.
-Task<> OpenFileTable::publish_other_mappings(FileHandle& handle, uint32_t thread_id) {
-  const auto may_be_mapped = [&handle](const auto& entry) {
-    return entry.second.get() != &handle.open_node && entry.second->page_cache->has_read_write_handle();
-  };
-  if (thread_id == 0 || !handle.file->holds_lock() || std::ranges::none_of(open_nodes_, may_be_mapped)) co_return;
-  // An execve has removed its mappings, and blocks the read until its FLUSH has a reply.
-  ProcessInspector& processes = page_context_.processes;
-  if (processes.read_scheduling_state(thread_id).value_or(SchedulingState()).is_in_execve) co_return;
-  const std::vector<FileMapping> mappings = co_await processes.list_writable_mappings(thread_id);
-  std::map<ino_t, std::vector<FileMapping>> mappings_by_inode;
-  for (const FileMapping& mapping : mappings) mappings_by_inode[mapping.inode_number].push_back(mapping);
-  std::vector<Task<>> tasks;
-  for (const auto& entry : open_nodes_) {
-    const auto found = mappings_by_inode.find(to_inode_number(entry.first));
-    if (found != mappings_by_inode.end() && may_be_mapped(entry))
-      tasks.push_back(publish_mappings(entry.first, std::move(found->second)));
-  }
-  // The collection drops each page that has stores, which would lose a direct read that has pinned it.
-  if (tasks.empty() || co_await processes.has_direct_descriptor(thread_id)) co_return;
-  TaskScope scope;
-  for (Task<>& task : tasks) scope.spawn(std::move(task));
-  co_await scope.wait_until_empty();
-}
-
-// The file's own handles report the errors.
-Task<> OpenFileTable::publish_mappings(FileId file_id, std::vector<FileMapping> mappings) {
-  const OpenNode* open_node = find_open_node(file_id);
-  if (open_node == nullptr) co_return;
-  const std::shared_ptr<PageCache> page_cache = open_node->page_cache;
-  const std::shared_ptr<OpenFile> file = open_node->size_updater.get_file();
-  for (const FileMapping& mapping : mappings) co_await page_cache->collect_changed_pages({mapping.begin, mapping.end});
-  if (!page_cache->has_mapped_writes()) co_return;
-  std::ignore = co_await file->flush_and_keep_error();
-  if (!file->has_overdue_write()) std::ignore = co_await file->recall_outdated_pages();
 }
 
 // Shared memory can describe other files, as SQLite's WAL index does. Their handles report the errors.

@@ -71,10 +71,7 @@ class OpenFileTable : private FileObserver {
   // ---- Locks and closing (open_file_locks.cc) ----
 
   // Waits out conflicts if `is_canceled` is set.
-  Task<Status> change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled,
-                           uint32_t thread_id = 0);
-  // Precedes the release of a lock of `handle`. Does what msync does, for the thread's mappings of other files.
-  Task<> publish_other_mappings(FileHandle& handle, uint32_t thread_id);
+  Task<Status> change_lock(FileHandle& handle, FileLock lock, std::function<bool()> is_canceled);
   // For every close(2). With `is_exit`, it waits neither for the unlock of `lock_owner` nor for overdue writes.
   Task<Status> flush(FileHandle& handle, uint64_t lock_owner, bool is_exit = false, uint32_t process_id = 0);
   // For the last close(2); destroys `handle`.
@@ -97,9 +94,8 @@ class OpenFileTable : private FileObserver {
   void handle_missed_recall(FileId file_id) override;
   Task<> update_mapped_size(FileId file_id);
   Task<> wait_for_closes(FileId file_id, Callback on_finished);
-  // Before an unlock: flushes what this mount's mappings have stored in the file, and the thread's in others.
-  Task<> publish_mapped_writes(FileHandle& handle, uint32_t thread_id);
-  Task<> publish_mappings(FileId file_id, std::vector<FileMapping> mappings);
+  // Before an unlock: flushes what this mount's mappings have stored in the file.
+  Task<> publish_mapped_writes(FileHandle& handle);
   Task<> flush_databases(FileHandle& handle);
   // Visits the files with `may_be_database` concurrently.
   Task<Status> visit_databases(std::function<Task<Status>(FileId)> visit_file);

@@ -12,7 +12,6 @@ from known_issues import expect_failure
 from mount_support import MIB, requires_fuse
 from test_mount_concurrent_content import iterate_until_deadline, run_processes
 from test_mount_delayed_readers import lock_and_unlock
-from test_mount_isolation import mount_in_pid_namespace
 
 pytestmark = requires_fuse
 
@@ -38,13 +37,7 @@ def read_store_as_next_holder(directories, lock_function, release_function):
 @pytest.mark.parametrize("lock_function", [fcntl.flock, fcntl.lockf])
 @pytest.mark.parametrize("release", RELEASE_FUNCTIONS)
 def test_release_follows_the_stores_of_an_existing_mapping(directories, lock_function, release):
-    assert read_store_as_next_holder(directories, lock_function, RELEASE_FUNCTIONS[release]) == b"1"
-
-
-def test_release_outside_the_pid_namespace_follows_the_stores(mounted_cluster, directories, tmp_path):
-    with mount_in_pid_namespace(mounted_cluster, tmp_path / "mount"):
-        paths = [tmp_path / "mount" / directories[0].name, directories[1]]
-        content = read_store_as_next_holder(paths, fcntl.flock, RELEASE_FUNCTIONS["unlock"])
+    content = read_store_as_next_holder(directories, lock_function, RELEASE_FUNCTIONS[release])
     with expect_failure("unlock-precedes-mapped-stores", is_intermittent=True):
         assert content == b"1"
 
@@ -61,7 +54,8 @@ def test_mapped_counter_under_a_lock_file_loses_no_increment(directories):
     increment_count = 100
     (directories[0] / "counter").write_bytes(bytes(8))
     run_processes(*([increment_counter, directory] for directory in 2 * directories))
-    assert struct.unpack("q", (directories[0] / "counter").read_bytes()) == (4 * increment_count,)
+    with expect_failure("unlock-precedes-mapped-stores", is_intermittent=True):
+        assert struct.unpack("q", (directories[0] / "counter").read_bytes()) == (4 * increment_count,)
 
 
 @pytest.mark.native_only
