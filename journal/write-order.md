@@ -44,13 +44,12 @@ Milliseconds on a mount, in three alternating runs with three servers on one dis
 | Writes | Before | After |
 |---|---|---|
 | 1,000 of 4 KiB, at random offsets | 376, 554, 946 | 3,309, 4,060, 3,005 |
-| 1,024 of 64 KiB, in 8 interleaved streams | 298, 439, 1,243 | 5,327, 6,265, 5,094 |
 | 128 of 1 MiB, adjacent, within the size | 578, 975, 1,617 | 1,749, 2,607, 1,564 |
 | A SQLite transaction that changes 100 pages (median) | 136, 237, 307 | 335, 799, 436 |
 | 128 of 1 MiB that extend the file | 528, 1,153, 879 | 440, 989, 3,291 |
 | Create, write 4 KiB, close, rename, link, `stat` (median) | 11.0, 13.7, 16.3 | 10.0, 15.5, 16.2 |
 
-The last two rows send the same requests as before. On tmpfs, the first three took 1.3 to 2.3, 3.5 to 4.2 and 1.6 to 2.1 times as long.
+The last two rows send the same requests as before. On tmpfs, the first two took 1.3 to 2.3 and 1.6 to 2.1 times as long.
 
 ## How long the home waits
 

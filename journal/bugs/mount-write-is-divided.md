@@ -15,6 +15,8 @@ Before, it did so only for appends and [some overwrites](small-overwrite-is-torn
 **Second partial fix.** At the first part of a `pwrite`, the mount copies the whole call from the caller's memory. After a kill it stores all of it, unless it can drop the parts.
 Beside a reader, 9 of 20 killed writers left a prefix before, and none after. In three alternating runs at a load average of 90, 40 calls of 4 MiB took 1.28, 1.11 and 0.85 s instead of
 0.84, 0.82 and 0.81, and 4,000 calls of 1,000 bytes took 0.18, 0.19 and 0.18 s instead of 0.17, 0.23 and 0.17. `write` pays nothing.
+A tester model found that the copy stalled a call for 2 s if its buffer mapped the page that the request had locked. It is now skipped if the first part is a partial page below the size of a file with a reader.
+That tester also found a killed `pwrite` torn in 31 of 177 rounds (0.3.0: 33 of 121) if another process had a mapped store in one of its pages. The writeback probably stores the dropped bytes; no fix was tried.
 
 **Failed attempts: the same for other calls.** Each removed the prefix, and caused a wrong answer that does not occur without it:
 

@@ -45,11 +45,8 @@ PendingWrite* WriteQueue::find_merge_target(std::optional<uint64_t> offset, size
   for (PendingWrite& write : writes_) {
     if (write.state != State::kOpen) continue;
     if (offset && write.offset) {
-      const bool is_in_block = *offset / kTransferBlockBytes == *write.offset / kTransferBlockBytes;
-      if (has_mask && !is_in_block) continue;
-      // Only the stores of a mapping may overtake another write.
-      if (is_in_block && (has_mask || &write == &writes_.back()) && can_merge_at(write, *offset, has_mask))
-        return &write;
+      if (*offset / kTransferBlockBytes != *write.offset / kTransferBlockBytes) continue;
+      if (can_merge_at(write, *offset, has_mask)) return &write;
     } else if (!offset && !write.offset && write.get_size() + length <= kTransferBlockBytes) {
       return &write;
     }

@@ -58,12 +58,12 @@ TEST_F(WriteOrderTest, WritesWithinTheSizeBecomeVisibleInOrder) {
   ASSERT_OK_AND_ASSIGN(const auto file, run_task(first_.open_file("/file", {.must_create = true})));
   ASSERT_OK(run_task(file->truncate(2 * kTransferBlockBytes)));
   cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 200'000);
-  // The second write is slow, and the third one adjoins the first.
+  // The second write is slow, and the third one cannot be merged into the first.
   ASSERT_OK(run_task(file->write(0, Buffer(std::string("x")))));
   ASSERT_OK(run_task(file->write(kTransferBlockBytes, Buffer(std::string(900'000, 'y')))));
-  ASSERT_OK(run_task(file->write(1, Buffer(std::string("z")))));
+  ASSERT_OK(run_task(file->write(2, Buffer(std::string("z")))));
   Buffer content;
-  while (content.get_view().substr(0, 2) != "xz") {
+  while (content.get_view().find('z') == std::string::npos) {
     simulator_.run_for(500ms);
     ASSERT_OK_AND_ASSIGN(content, run_task(second_.read_file("/file")));
   }

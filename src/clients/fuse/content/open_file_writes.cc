@@ -65,6 +65,14 @@ bool may_discard_parts(const OpenNode& open_node) {
   return (append.is_overwrite && is_partial_page) || !open_node.page_cache->has_reader_and_writer();
 }
 
+// A WRITE keeps its last page locked if it covers only a part of it. A fault beyond the size does not wait for that.
+bool may_lock_mapped_page(const OpenNode& open_node, uint64_t offset, size_t length, TransferMode mode) {
+  const uint64_t page_offset = (offset + length - 1) / get_page_size() * get_page_size();
+  const bool is_partial = offset > page_offset || offset + length < page_offset + get_page_size();
+  return mode == TransferMode::kPageCache && is_partial && open_node.page_cache->has_reader_and_writer() &&
+         page_offset < open_node.node.content.size_bounds.get_possible_range().maximum;
+}
+
 // Only the holder of `mutex` waits for `bytes`, so requests with a smaller `length` cannot overtake it.
 Task<ScopeGuard> acquire_in_order(Semaphore& mutex, Semaphore& bytes, size_t length) {
   const ScopeGuard lock = co_await mutex.acquire();
@@ -129,8 +137,9 @@ Task<Status> OpenFileTable::accept_write(Caller caller, FileHandle& handle, uint
     const bool is_append = (flags & O_APPEND) != 0;
     std::optional<std::string> call_data;
     // After any other call, the added parts would lie beyond a position or a size at which the kernel continues.
-    if (starts_call && !is_append && call.has_explicit_offset() && call.arguments[3] == offset) {
-      // The buffer may map the page that this request has locked.
+    if (starts_call && !is_append && call.has_explicit_offset() && call.arguments[3] == offset &&
+        !may_lock_mapped_page(open_node, offset, data.size(), mode)) {
+      // The buffer may map a page that another request has locked.
       call_data = co_await run_with_timeout(client_.get_runtime(), kDeadlockTimeout,
                                             page_context_.processes.read_write_data(caller.thread_id, call, length));
     }

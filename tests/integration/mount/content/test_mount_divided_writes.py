@@ -84,6 +84,18 @@ def test_terminated_writer_beside_a_reader_leaves_whole_writes(directories, flag
         assert remainders == {0}
 
 
+def test_write_from_a_mapping_of_its_own_range_does_not_stall(directories):
+    content, offset, durations = os.urandom(1 << 20), (512 << 10) + 100, []
+    for name in map(str, range(5)):
+        (directories[1] / name).write_bytes(content)
+        with open(directories[0] / name, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            mapping.madvise(mmap.MADV_RANDOM)
+            start_time = time.monotonic()
+            assert os.pwrite(file.fileno(), mapping, offset) == len(content)
+            durations.append(time.monotonic() - start_time)
+    assert min(durations) < 2  # The timeout of a deadlock.
+
+
 def test_terminated_writer_leaves_whole_writes_at_its_position(directories):
     sizes = set()
     for name in map(str, range(20)):

@@ -248,3 +248,18 @@ def test_reader_that_sees_a_write_sees_the_earlier_one_in_a_cached_page(director
                 outdated_count += is_later_visible and os.pread(reader.fileno(), 1, 0) != b"1"
     with expect_failure("later-write-is-visible-first", is_intermittent=True):
         assert outdated_count == 0
+
+
+@pytest.mark.native_only
+def test_reader_that_sees_a_merged_write_sees_the_earlier_one(directories):
+    block_bytes = 4 << 20
+    with open(directories[0] / "file", "wb") as writer:
+        writer.truncate(3 * block_bytes)
+        with open(os.open(directories[1] / "file", os.O_DIRECT)) as reader:
+            os.pwrite(writer.fileno(), b"1", 0)
+            os.pwrite(writer.fileno(), b"2", 2 * block_bytes)
+            os.pwrite(writer.fileno(), b"3" * (block_bytes - 1), 1)
+            wait_until(lambda: os.pread(reader.fileno(), 1, 1) == b"3", poll_seconds=0.001)
+            second_byte = os.pread(reader.fileno(), 1, 2 * block_bytes)
+    with expect_failure("later-write-is-visible-first", is_intermittent=True):
+        assert second_byte == b"2"
