@@ -36,8 +36,8 @@ The last two rows are within the noise. Not built: a request could name the end 
 
 ## Writes within the size
 
-These were concurrent, up to 64 for a file. Now each waits for the commit of the previous one; only the stores of a mapping remain concurrent. The home could
-pipeline them if a request named its predecessor, which was not built.
+These were concurrent, up to 64 for a file. In a first version each waited for the commit of the previous one, at the costs below. Now a request names its predecessor, and the home
+orders them. On tmpfs at a load average of 55, the first row then took 284, 281 and 288 ms instead of 272, 281 and 331, and the second 343, 346 and 358 ms instead of 347, 390 and 366.
 
 Milliseconds on a mount, in three alternating runs with three servers on one disk and four processors, at a load average of 270 to 350 on 32:
 
