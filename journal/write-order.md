@@ -20,8 +20,8 @@ A request that has waited in the client fails if another write of the file has f
 
 ## Writes after a gap
 
-At first only adjacent writes were ordered, so a writer that skipped a range [exposed the later range first](bugs/later-write-is-visible-first.md). Now a write beyond the size
-waits in the client for the earlier writes between the size and its offset. That costs one commit's latency per gap, also on a slow network.
+At first only adjacent writes were ordered, so a writer that skipped a range [exposed the later range first](bugs/later-write-is-visible-first.md). In a first version, a write beyond the size
+waited in the client for the earlier writes between the size and its offset. That cost one commit's latency per gap, also on a slow network.
 
 Milliseconds from `open` to the end of `close` on a mount, in three alternating runs on four processors, at a load average of 100 to 240 on 32:
 
@@ -32,7 +32,7 @@ Milliseconds from `open` to the end of `close` on a mount, in three alternating 
 | The first row's, in random order | 548, 774, 553 | 555, 702, 540 | 522, 784, 795 | 967, 809, 743 |
 | 64 of 1 MiB, adjacent | 276, 451, 237 | 255, 290, 251 | 221, 423, 360 | 361, 283, 419 |
 
-The last two rows are within the noise. Not built: a request could name the end of its predecessor, so that the home orders sparse writes as it does adjacent ones.
+The last two rows are within the noise. [Named predecessors](#named-predecessors) have replaced this version.
 
 ## Writes within the size
 
@@ -51,6 +51,36 @@ Milliseconds on a mount, in three alternating runs with three servers on one dis
 
 The last two rows send the same requests as before. On tmpfs, the first two took 1.3 to 2.3 and 1.6 to 2.1 times as long.
 
+## Named predecessors
+
+A tester model found that the waits in the client made `hlfs put` of a sparse file 11 times slower than release 0.3.0, at a round trip of 5 ms. Now each request has an id, and names
+that of the previous unanswered one. The home proposes it once that one is its client's last proposal for the file, which the leader keeps in a bounded cache. If the predecessor is neither there nor running, the home refuses.
+
+| Option | Result |
+|---|---|
+| Name the predecessor's end, and wait for the size | Not built. The size proves nothing about a write within it, or beside another writer |
+| Keep the last id in the inode | Not built. It needs one for each writer, and saves only a repetition after a failover or a move |
+| A write that has confirmed its sender releases its reservation while it waits | Small and large writes get their answers on different connections, so they confirmed again and again: 40 round trips for 60 writes beside a reader |
+| **It confirms together with its predecessor, and keeps the reservation while that one has its own** | Chosen: 7 round trips. A snapshot's marker ends the reservation |
+
+A successor uses its predecessor's connection, and waits for transfer budget if that one does, so that both start in order. A large write waits in the client for a predecessor on the control connection.
+A refusal also refuses all successors, so after one refusal a large write waits for its predecessor's reply, and a small one after two. Writes with a mask have no id.
+
+Seconds at a round trip of 5 ms, in three alternating runs with three servers on tmpfs and four processors, at a load average of 48 to 124 on 32:
+
+| Writes | Release 0.3.0, unordered | Waiting in the client | Named predecessors |
+|---|---|---|---|
+| `hlfs put` of 1,000 extents | 0.55, 0.46, 0.50 | 8.07, 7.71, 7.90 | 0.45, 0.50, 0.47 |
+| Python, 1,000 of 4 KiB with gaps | 0.46, 0.41, 0.41 | 8.65, 7.95, 7.70 | 0.48, 0.43, 0.40 |
+| Mount, the same | 0.66, 0.32, 0.42 | 7.72, 7.87, 7.72 | 0.39, 0.42, 0.37 |
+| Mount, 1,000 of 4 KiB at random offsets within the size | 0.42, 0.27, 0.32 | 8.56, 8.79, 7.65 | 0.29, 0.30, 0.26 |
+| Mount, 64 of 1 MiB, adjacent, within the size | 0.27, 0.20, 0.26 | 0.73, 0.48, 0.40 | 0.31, 0.28, 0.23 |
+| Mount, 64 of 1 MiB that extend the file | 0.26, 0.23, 0.23 | 0.45, 0.27, 0.23 | 0.25, 0.24, 0.21 |
+| Another mount opens and reads 60 buffered writes; the writer's round trip is 400 ms | 1.6, 1.6, 1.6 | 66.5, 66.4, 66.4 | 2.2, 2.2, 2.2 |
+
+In two runs without a delay, 4 to 40 concurrent random writers took 0.96 to 1.11 times as long as with 0.3.0, also beside a reader, and 1.16 times across the kill of a server.
+In `WritePatternTest`, 60 writes take 3 to 5 round trips instead of 121 or 122, and beside a reader 4 to 7 instead of 181 or 182. The campaign's clients never have two writes of a file in flight.
+
 ## How long the home waits
 
 A waiting request holds transfer budget, which its predecessor may need. That predecessor may also have failed, or been truncated.
@@ -65,8 +95,8 @@ A waiting request holds transfer budget, which its predecessor may need. That pr
 
 The concurrent writes of one file share a connection, whose claims a budget admits in order. An upload also waits for credit if its
 predecessor may still need some, or its payload would overtake. A running predecessor needs only the replication class, so the wait
-ends. Without one, the home refuses at once, and the client repeats the request after the predecessor's reply. That takes a failover, a move, a
-failure or a truncation.
+ends. Without one, the home refuses at once, and the client repeats the request after the predecessor's reply. That takes a failover, a move or a
+failure, such as a fenced write.
 
 A short last request now travels on that connection too. It used to wait in the client, for two more round trips. The cost is that one
 thread of the leader decrypts a whole stream; its copies for the followers still use up to four connections each.
