@@ -170,6 +170,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [where-time-goes](where-time-goes.md) | The main job on 160 machines beside its limits, before and after the changes for speed |
 | [client-count-scaling](client-count-scaling.md) | What grows with the number of clients, in the simulator |
 | [final-promise-check](final-promise-check.md) | The promises, checked again with five voters, delegations and snapshots |
+| [faults-at-full-size](faults-at-full-size.md) | Power losses of two and of all servers while 120 grow to 160 |
 | [scale-runs](scale-runs.md) | The main job on separate machines with five voters |
 | [newcomer-check](newcomer-check.md) | Installing, growing and repairing a cluster from the manual alone |
 | [compatibility-check](compatibility-check.md) | The data and the examples of earlier releases |
