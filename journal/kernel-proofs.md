@@ -17,7 +17,7 @@ before each name, and before that directory is locked. The mount can delay it, a
 | [unreadable-append](bugs/unreadable-append.md) | `RWF_APPEND` sends the request of a `pwrite` | `fs/fuse/file.c`: `fuse_write_flags`, `fuse_cache_write_iter`, `fuse_direct_write_iter`; `fs/read_write.c`: `generic_write_checks_count` | **Confirmed by a second model** for the overwrite. The interleaving has no proof, and its fix, to hold every part until the inode's lock is free, was not tried |
 | [direct-read-into-mapping-is-lost](bugs/direct-read-into-mapping-is-lost.md) | Another mount's change must drop the pinned page, because a store notification would overwrite mapped stores | `mm/truncate.c`: `invalidate_complete_folio2`; `fs/fuse/dev.c`: `fuse_notify_store`, `fuse_copy_page`, `fuse_retrieve` | **Refuted, and fixed in part.** The mount now drops only the pages that another mount has changed, if a traceable direct reader maps the file. For those pages, `FUSE_NOTIFY_STORE` replaces only the given bytes and keeps the page. Observed: the direct read, a mapped store and the foreign byte all survived in one page. That was built too, and undone: loads were torn, and concurrent writes left the mapping outdated. Collecting stores still drops their page |
 | [link-of-replaced-name-gets-enoent](bugs/link-of-replaced-name-gets-enoent.md) | Without thread ids, keeping the link count above 0 loses `IN_DELETE_SELF` | `fs/namei.c`: `do_linkat`, `vfs_link`; `fs/dcache.c`: `d_delete`, `dentry_unlink_inode`; `fs/fuse/dir.c`: `fuse_reverse_inval_entry` | **Refuted.** The count is checked without a request, but the event can be delivered later. Fix: keep the count, then resolve the node under a temporary name and send `FUSE_NOTIFY_DELETE` for it. Observed: no event at the unlink, and one after the notification. The delay needs a timeout, so a link that stalls for longer still fails. That was not built. The failures of readable calls had another cause, which is **fixed** |
-| [open-file-shown-as-deleted](bugs/open-file-shown-as-deleted.md) | The first cause sends no request, and each reply that avoids the second is wrong | `fs/namei.c`: `may_lookup`, `lookup_fast`, `lookup_open`; `fs/fuse/dir.c`: `fuse_permission`, `fuse_dentry_revalidate`, `fuse_lookup`, `fuse_atomic_open`, `fuse_create_open` | **Refuted** for callers with a thread id. Creation: give only the creator's negative entry a timeout, which the reply to `CREATE` replaces. Observed: the path was right, and "(deleted)" without the timeout. Other threads' `GETATTR` of the directory must wait meanwhile, or they could miss another mount's file, and a failed `CREATE` must expire the entry. Rename of a file: the former node is a right answer for a thread whose `GETATTR` was answered before the rename was sent, and later ones can wait for the rename's end. **Built** for calls with readable paths, by delaying that `GETATTR` alone: no wrong path in 2,400 rounds. The timeout on the negative entry was not needed |
+| [open-file-shown-as-deleted](bugs/open-file-shown-as-deleted.md) | The first cause sends no request, and each reply that avoids the second is wrong | `fs/namei.c`: `may_lookup`, `lookup_fast`, `lookup_open`; `fs/fuse/dir.c`: `fuse_permission`, `fuse_dentry_revalidate`, `fuse_lookup`, `fuse_atomic_open`, `fuse_create_open` | **Refuted** for callers with a thread id. Creation: give only the creator's negative entry a timeout, which the reply to `CREATE` replaces. Observed: the path was right, and "(deleted)" without the timeout. Other threads' `GETATTR` of the directory must wait meanwhile, or they could miss another mount's file, and a failed `CREATE` must expire the entry. Rename of a file: the former node is a right answer for a thread whose `GETATTR` was answered before the rename was sent, and later ones can wait for the rename's end. **Built** for calls with readable paths, by delaying that `GETATTR` alone: no wrong path in 2,400 rounds. **Undone,** because creates through a symlink then stalled their directory for 1 s |
 | [unknown-reader-gets-zeros](bugs/unknown-reader-gets-zeros.md) | Only `direct_io` remains, because nothing replaces the padding before the size rises | `mm/filemap.c`: `filemap_read`, `filemap_splice_read` (6.12); `fs/fuse/dev.c`: `fuse_notify_store`; `fs/fuse/file.c`: `fuse_fill_write_pages`, `fuse_perform_write` | **Holds only in part:** it is true of notifications. A `write` copies into the cached page first, and raises the size after its reply. So a thread of the mount could write the new bytes of the last page, in place of dropping it, and the mount would only acknowledge that request. That needs a writable descriptor, whose open [has broken a lease](bugs/direct-read-into-mapping-is-lost.md), and misses a page that was dropped earlier |
 | [mount-write-is-divided](bugs/mount-write-is-divided.md) | A killed write must leave a prefix, because the position ends after the acknowledged parts | `fs/fuse/file.c`: `fuse_fill_write_pages`, `fuse_perform_write`; `fs/fuse/dev.c`: `request_wait_answer` (6.1) | **Holds only in part:** for a position that a surviving process writes at. **Fixed** for most readable calls of `pwrite`: the mount copies the whole call at its first part, and stores all of it after a kill. The same was built for `write` and for appends, and undone: it left bytes beyond a shared position, and gave another appender a wrong position. Unreadable calls have no proof |
 | [mount-read-mixes-writes](bugs/mount-read-mixes-writes.md) | A cached read sends no request, so its `READ` equals that of a later call | `fs/fuse/file.c`: `fuse_cache_read_iter`, `fuse_fill_write_pages`; `mm/filemap.c`: `filemap_read` | **Holds only in part:** without `FUSE_AUTO_INVAL_DATA`, which the mount turns off. With it and no attribute timeout, each read begins with a `GETATTR` (observed: 5 for 5 cached reads, and otherwise none). For another mount's write, the mount could then keep one version until the running reads of known threads have ended, and delay new ones. That costs a request per read. A local write does become visible page by page |

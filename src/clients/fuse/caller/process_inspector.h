@@ -29,7 +29,6 @@ struct SchedulingState {
   bool is_runnable = false;
   uint64_t voluntary_switch_count = 0;
   bool is_in_execve = false;
-  bool is_uninterruptible = false;
 };
 
 // A `thread_id` is that of a caller whose request, other than FLUSH, has no reply yet. Any other thread may be in

@@ -87,8 +87,7 @@ std::optional<SchedulingState> ProcfsInspector::read_scheduling_state(uint32_t t
   const ProcessStatus status(thread_id);
   const std::string switch_count(status.get_value("voluntary_ctxt_switches"));
   if (switch_count.empty()) return std::nullopt;
-  return SchedulingState{status.get_value("State").starts_with('R'), std::stoull(switch_count), status.is_in_execve(),
-                         status.get_value("State").starts_with('D')};
+  return SchedulingState{status.get_value("State").starts_with('R'), std::stoull(switch_count), status.is_in_execve()};
 }
 
 Task<std::optional<SystemCall>> ProcfsInspector::sample_call(uint32_t thread_id) {

@@ -59,7 +59,6 @@ Task<Result<FileHandle*>> OpenOperations::open_file(Caller caller, NodeId node_i
 Task<Result<CreatedFile>> OpenOperations::create_file(Caller caller, NodeId parent_id, std::string name,
                                                       NewFile new_file, int flags) {
   Node& parent = mount_.nodes.get_node(parent_id);
-  const ScopeGuard barrier = mount_.barriers.hold_barrier(caller.thread_id);
   std::unique_ptr<OpenFile> file;
   new_file.delegation_mode = get_delegation_mode(flags);
   LeasedPaths::CheckedFile checked_file{.call = mount_.leased_paths.get_call(caller.thread_id),

@@ -117,11 +117,6 @@ SystemCall LeasedPaths::get_call(uint32_t thread_id) {
   return walk == nullptr ? SystemCall() : walk->call;
 }
 
-bool LeasedPaths::is_searching(uint32_t thread_id, FileId directory_id) {
-  const Walk* walk = find_walk(thread_id);
-  return walk != nullptr && walk->searched_directory_id == directory_id;
-}
-
 Task<bool> LeasedPaths::checks_found_directory(uint32_t thread_id) {
   const std::shared_ptr<Walk> walk = get_walk(thread_id);
   co_await read_paths(thread_id, *walk);
@@ -130,11 +125,6 @@ Task<bool> LeasedPaths::checks_found_directory(uint32_t thread_id) {
       client_.get_runtime().get_time() >= repetition_deadline_ &&
       (walk->searched_directory_id != 0 || call.is_stat() || call.changes_directory() ||
        (call.opens_file() && !call.may_create_file()));
-}
-
-bool LeasedPaths::has_component(uint32_t thread_id, std::string_view name) {
-  const Walk* walk = find_walk(thread_id);
-  return walk != nullptr && walk->paths && walk->count_occurrences(name).get_total() != 0;
 }
 
 bool LeasedPaths::has_found_link_target(uint32_t thread_id) {

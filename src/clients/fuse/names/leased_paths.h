@@ -57,13 +57,9 @@ class LeasedPaths {
   // Both describe the system call of the thread's latest lookup. The paths are empty if they are unreadable.
   SystemCall get_call(uint32_t thread_id);
   Task<std::vector<std::string>> read_call_paths(uint32_t thread_id);
-  // Whether the thread's latest request has checked the permission to search the directory.
-  bool is_searching(uint32_t thread_id, FileId directory_id);
   // Whether the call only descends, requests the attributes of the directory that it has just found, and is repeated
   // after ESTALE.
   Task<bool> checks_found_directory(uint32_t thread_id);
-  // Whether a known path of the thread's call, or of one of its symbolic links, contains `name`.
-  bool has_component(uint32_t thread_id, std::string_view name);
   // Whether the thread's latest lookup is certain to be that of the target of a link.
   bool has_found_link_target(uint32_t thread_id);
   // Returns the mode and owner with which the kernel has checked the thread's current request, if they are known.

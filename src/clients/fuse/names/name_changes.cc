@@ -263,12 +263,6 @@ Task<Status> NameChanges::rename(Caller caller, NodeId parent_id, std::string na
   const RenameMode mode = rename_flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
   Node& parent = mount_.nodes.get_node(parent_id);
   Node& new_parent = mount_.nodes.get_node(new_parent_id);
-  if (const Node* node = mount_.nodes.find_entry(parent_id, name);
-      node != nullptr && !node->is_directory() &&
-      (node->content.handle_count != 0 || mount_.references.get_level(*node) >= ReferenceLevel::kPossible)) {
-    co_await mount_.barriers.raise_barrier(caller.thread_id, parent_id, name);
-  }
-  const ScopeGuard barrier = mount_.barriers.hold_barrier(caller.thread_id);
   HLFS_CO_TRY(mount_.leased_paths.admit_change(caller.thread_id));
   for (Node* node : {&parent, &new_parent}) mount_.observe_request(caller, *node);
   for (const NodeId node_id : {parent_id, new_parent_id}) mount_.threads.record_directory_lock(node_id);

@@ -31,7 +31,6 @@ Task<Result<NodeEntry>> NameLookup::lookup(Caller caller, NodeId parent_id, std:
     co_return co_await lookup_for_repair(caller, parent, name);
   }
   Result<NodeEntry> entry = co_await resolve_name(caller, parent, name);
-  mount_.barriers.finish_search(caller.thread_id);
   record_result(caller, parent, name, entry ? &*entry : nullptr);
   if (entry) co_return entry;
 
@@ -42,9 +41,6 @@ Task<Result<NodeEntry>> NameLookup::lookup(Caller caller, NodeId parent_id, std:
     co_return make_error(ErrorCode::kOutOfMemory);
   }
   mount_.nodes.remove_entry(parent_id, name);
-  if (has_error(entry, ErrorCode::kNotFound) && mount_.leased_paths.get_call(caller.thread_id).may_create_file()) {
-    co_await mount_.barriers.raise_barrier(caller.thread_id, parent_id, name);
-  }
   co_return entry;
 }
 

@@ -52,7 +52,6 @@ Task<Result<Attributes>> AttributeOperations::get_attributes(Caller caller, Node
   if (attributes.write_delegations_size() != 0) {
     HLFS_CO_TRY_ASSIGN(attributes, co_await include_foreign_writes(caller, std::move(attributes)));
   }
-  co_await mount_.barriers.admit_search(caller, node, attributes);
   co_await mount_.store_permissions(caller, node, attributes);
   mount_.refused_calls.record_permissions(caller, node.name, attributes);
   co_await mount_.sizes.prepare_stat_reply(caller.thread_id, node, attributes);

@@ -13,7 +13,6 @@
 #include "fuse/names/leased_paths.h"
 #include "fuse/names/lookup_moves.h"
 #include "fuse/names/path_monitor.h"
-#include "fuse/names/search_barriers.h"
 #include "fuse/nodes/link_counts.h"
 #include "fuse/nodes/node_references.h"
 #include "fuse/nodes/node_table.h"
@@ -75,7 +74,6 @@ struct MountState {
   PathRepair path_repair{client, nodes, references, kernel_cache};
   PathMonitor paths{client, nodes, references, path_repair};
   LeasedPaths leased_paths{client, nodes, paths, processes, refused_calls};
-  SearchBarriers barriers{client.get_runtime(), kernel_cache, processes, leased_paths};
   EntryEviction eviction{client, nodes, references, kernel_cache, options.maximum_node_count};
   OrphanKeeper orphans{client, nodes, kernel_cache};
 };

@@ -4,13 +4,10 @@ import os
 import stat
 import time
 
-import pytest
-
 from background_calls import repeat_in_background
 from known_issues import expect_failure
 from local_cluster import wait_until
 from mount_support import requires_fuse
-from test_mount_isolation import mount_in_pid_namespace
 
 pytestmark = requires_fuse
 
@@ -19,44 +16,23 @@ def read_descriptor_path(file):
     return os.readlink(f"/proc/self/fd/{file.fileno()}")
 
 
-def allow_timeout(start_time):
-    """The mount orders a lookup and a change of its name for at most 1 s."""
-    is_late = time.monotonic() - start_time >= 1
-    return expect_failure("open-file-shown-as-deleted", is_intermittent=True) if is_late else contextlib.nullcontext()
-
-
-def create_beside_lookups(path):
+def test_descriptor_has_its_path_beside_lookups_of_the_created_name(directories):
+    path = directories[0] / "database-wal"
     with repeat_in_background(lambda _: os.access(path, os.F_OK)):
         for _ in range(300):
-            start_time = time.monotonic()
-            with open(path, "w") as file, allow_timeout(start_time):
+            with open(path, "w") as file, expect_failure("open-file-shown-as-deleted", is_intermittent=True):
                 assert read_descriptor_path(file) == str(path)
             path.unlink()
 
 
-def test_descriptor_has_its_path_beside_lookups_of_the_created_name(directories):
-    create_beside_lookups(directories[0] / "database-wal")
-
-
-@pytest.mark.native_only
-def test_descriptor_has_its_path_outside_the_pid_namespace(start_cluster, tmp_path):
-    with mount_in_pid_namespace(start_cluster(1), tmp_path):
-        with expect_failure("open-file-shown-as-deleted", is_intermittent=True):
-            create_beside_lookups(tmp_path / "database-wal")
-
-
-@pytest.mark.parametrize("look_up", [lambda path: os.access(path, os.F_OK), lambda path: open(path, "a").close()],
-                         ids=["access", "append"])
-def test_descriptor_follows_a_rename_beside_lookups_of_its_source(directories, look_up):
+def test_descriptor_follows_a_rename_beside_lookups_of_its_source(directories):
     source = directories[0] / "temporary"
-    with repeat_in_background(lambda _: look_up(source)):
-        for target in (directories[0] / str(index) for index in range(300)):
-            start_time = time.monotonic()
-            with open(source, "w") as file:
+    for target in (directories[0] / str(index) for index in range(300)):
+        with open(source, "w") as file:
+            with repeat_in_background(lambda _: os.access(source, os.F_OK)):
                 os.rename(source, target)
-                os.stat(target)  # Gives an overlapping lookup the time to end.
-                with allow_timeout(start_time):
-                    assert read_descriptor_path(file) == str(target)
+            with expect_failure("open-file-shown-as-deleted", is_intermittent=True):
+                assert read_descriptor_path(file) == str(target)
 
 
 def test_idle_descriptor_follows_a_remote_rename_of_an_ancestor(directories):
