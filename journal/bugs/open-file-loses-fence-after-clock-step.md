@@ -14,4 +14,6 @@ Status: fixed in part
   Counting every unknown change as later would cover that, but would fail the overlapping writers of a file after each outage of 10 s.
 - **Cost.** For about 2 s after a step of an hour or more, a write can get `EIO` if another client has just written the same bytes.
   While the home's clock leads, which by the code lasts 8 times a smaller step, so can a write that an outage delays by 10 s: a third tester model got it for 8 of 8 library files.
+  A restart of all servers with later clocks looks to a client like a pause of its own clocks: in campaign seed 7088 the time stepped by 15 minutes, and a write that another one had overtaken got `EIO` after 0.7 s, without an effect.
+  The campaign accepts that error only for a write that spans such a restart.
 - **Tests.** `WriteFenceTest.RetryKeepsItsOutputInAFileThatWasOpenDuringAStepBack`, `WriteDuringAStepBackReplacesAnEarlierChangeOrFails` and `EarlierRestartFenceTest`. `test_fence_after_clock_step.py` has the remainder and the cost, as expected failures.

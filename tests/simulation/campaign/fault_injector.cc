@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "cluster_map/map_queries.h"
 #include "common/event_counter.h"
@@ -129,6 +130,7 @@ Task<> FaultInjector::inject_fault(Fault fault, size_t server_index) {
     case Fault::kMessageDelay:
       co_return co_await delay_messages();
     case Fault::kClockStep:
+      has_stepped_clock_ = true;
       co_return select_process().step_wall_clock(simulator_.generate_duration(-1h, 1h));
     case Fault::kSlowDisk:
     case Fault::kFullDisk:
@@ -189,6 +191,9 @@ SimulatedProcess& FaultInjector::select_process() {
 Task<> FaultInjector::crash_servers(std::vector<size_t> indexes, CrashMode mode) {
   std::erase_if(indexes, [this](size_t index) { return !cluster_.get_server(index).is_running(); });
   for (const size_t index : indexes) cluster_.get_server(index).crash(mode);
+  const auto is_running = [this](size_t index) { return cluster_.get_server(index).is_running(); };
+  if (has_stepped_clock_ && std::ranges::none_of(std::views::iota(size_t{0}, cluster_.get_server_count()), is_running))
+    time_step_outages_.push_back(simulator_.get_wall_time());
   co_await wait_for_fault_duration();
   for (const size_t index : indexes) {
     if (index != lost_server_) cluster_.get_server(index).start();

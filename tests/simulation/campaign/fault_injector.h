@@ -25,6 +25,8 @@ class FaultInjector {
   Status heal_faults();
   // Whether a disk has had a fault for which a server may exit.
   bool has_injected_disk_faults() const { return has_injected_disk_faults_; }
+  // The history's times at which a crash has left no server running, after a step of a wall clock.
+  const std::vector<Timestamp>& get_time_step_outages() const { return time_step_outages_; }
 
  private:
   static constexpr Duration kAdministratorTimeout = 5min;
@@ -89,6 +91,8 @@ class FaultInjector {
   Semaphore blob_drive_mutex_{1};
   bool has_latent_damage_ = false;  // The status does not show a corrupt block that nothing has read yet.
   bool has_injected_disk_faults_ = false;
+  bool has_stepped_clock_ = false;
+  std::vector<Timestamp> time_step_outages_;
   bool has_stopped_clocks_ = false;
   bool is_interrupting_promotion_ = false;
   Status membership_status_;

@@ -69,6 +69,7 @@ class SeedRun {
     leased_directories_.request_stop();
     const Status heal_status = injector.heal_faults();
     has_injected_disk_faults_ = injector.has_injected_disk_faults();
+    time_step_outages_ = injector.get_time_step_outages();
     HLFS_TRY(heal_status ? load.stop() : heal_status);
     if (has_snapshots()) HLFS_TRY(snapshots_.stop_operator());
     if (configuration_.has_locked_counter) HLFS_TRY(check_workload(counter_));
@@ -146,14 +147,27 @@ class SeedRun {
     co_await sleep_for(simulator_, simulator_.generate_duration(0s, 1s));
   }
 
+  // The cluster's time steps when all servers restart, which a client cannot tell from a pause of its own clocks.
+  bool spans_time_step(const history::Operation& operation) {
+    return std::ranges::any_of(time_step_outages_, [&](Timestamp outage_time) {
+      const auto shows_earlier_restart = [&](const history::Operation& other) {
+        return other.invoke_time() > outage_time && history::get_effect(other) == history::Effect::kWrites &&
+               other.return_time() < operation.invoke_time();
+      };
+      return operation.return_time() > outage_time &&
+             std::ranges::none_of(cluster_.get_history(), shows_earlier_restart);
+    });
+  }
+
   // A write is late after five renewal intervals without a contact, of which one may precede it. The client's other
   // calls for that file report its error too.
   bool has_fenced_late_write(const history::Operation& failed) {
     return std::ranges::any_of(cluster_.get_history(), [&](const history::Operation& operation) {
       return operation.client_id() == failed.client_id() && operation.file_id() == failed.file_id() &&
              history::find_error_code(operation.outcome()) == ErrorCode::kWriteFenced &&
-             Duration(operation.return_time() - operation.invoke_time()) >=
-                 4 * configuration_.cluster.client.handle_renewal_interval;
+             (Duration(operation.return_time() - operation.invoke_time()) >=
+                  4 * configuration_.cluster.client.handle_renewal_interval ||
+              spans_time_step(operation));
     });
   }
 
@@ -177,6 +191,7 @@ class SeedRun {
   RunConfiguration configuration_;
   size_t held_move_count_ = 0;
   bool has_injected_disk_faults_ = false;
+  std::vector<Timestamp> time_step_outages_;
   LockedCounter counter_;
   DelegatedFile delegated_file_;
   LeasedDirectories leased_directories_;
