@@ -75,6 +75,8 @@ def test_single_file_survives_a_power_loss(mounted_cluster, directories, disk):
 def test_power_loss_during_an_export_leaves_whole_files(mounted_cluster, directories, disk, method):
     """RLIMIT_FSIZE ends the command at its last file. The fsync of another file then commits the journal."""
     source, target = directories[0], disk.mount_point / "copy"
+    # Unlike XFS, ext4 otherwise flushes a file that is renamed over another, which hides a missing fsync.
+    subprocess.run(["mount", "-o", "remount,noauto_da_alloc", disk.mount_point], check=True)
     (source / "reference").write_text("old")
     export_tree(mounted_cluster, method, source, target)
     for name in ("reference", "sparse"):
@@ -89,7 +91,7 @@ def test_power_loss_during_an_export_leaves_whole_files(mounted_cluster, directo
     with open(disk.mount_point / "log", "w") as log:
         os.fsync(log.fileno())
     restart_disk(disk)
-    for name in ("a", "reference", "sparse"):
+    for name in ("reference", "a", "sparse"):
         assert (target / name).read_bytes() == (source / name).read_bytes(), name
 
 
