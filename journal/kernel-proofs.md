@@ -25,7 +25,7 @@ before each name, and before that directory is locked. The mount can delay it, a
 | [syncfs-skips-buffered-writes](bugs/syncfs-skips-buffered-writes.md) | The mount can neither wait nor refuse | `fs/sync.c`: `syncfs`, `sync_filesystem`; `fs/fuse/inode.c`: `fuse_sync_fs`, `fuse_get_cache_mask`; `fs/fuse/file.c`: `fuse_write_inode`, `fuse_writepage_end`; each use of `sync_fs` in `fs/fuse` | **Holds only in part:** confirmed that only virtiofs gets `SYNCFS`. Two gaps were observed, and neither is a usable fix. With `FUSE_WRITEBACK_CACHE`, `syncfs` sends a `SETATTR` for a written file, but that mode [ignores the servers' sizes](kernel-file-size.md). After a failed writeback of any file, `syncfs` returns `EIO`, but the mount cannot withdraw that error after its commit, and `sync` reports none |
 | [io-uring-position-after-append](bugs/io-uring-position-after-append.md) | With `direct_io`, no reply advances the position | `fs/fuse/file.c`: `fuse_direct_write_iter`, `fuse_direct_IO`, `fuse_cache_write_iter`; `mm/filemap.c`: `generic_file_direct_write`; `io_uring/rw.c`: `kiocb_done` | **Holds only in part:** the cause is confirmed, but an open with `O_DIRECT` needs no `direct_io`. Without it, `generic_file_direct_write` advances the position and does not divide at pages. Fix: omit `direct_io` for those opens. The other opens have only a failed attempt, which preceded the holding of divided appends. That was built, and undone because appends tore |
 | [append-read-at-assumed-offset](bugs/append-read-at-assumed-offset.md) | The mount learns of neither the append nor the read in time | `fs/fuse/file.c`: `fuse_cache_write_iter`, `fuse_fill_write_pages`, `fuse_cache_read_iter`, `fuse_file_llseek`, `fuse_splice_read` (6.12); `fs/inode.c`: `dentry_needs_remove_privs` | **Holds only in part:** confirmed that a splice of cached pages sends nothing on 6.12, and that the two `GETATTR`s are equal. But without `FUSE_HANDLE_KILLPRIV_V2` a `GETXATTR` precedes the copy of each cached write (observed). The offset is fixed by then, and no complete fix was found. The timeout for untraceable readers was not tried |
-| [getcwd-in-a-second-node](bugs/getcwd-in-a-second-node.md) | A move between parents can fail with `ESTALE`, and two nodes cannot be merged | `fs/dcache.c`: `d_splice_alias`, `__d_unalias`; `fs/namei.c`: `filename_lookup`, `filename_create`; `fs/d_path.c`: `getcwd` | **Holds only in part:** both facts are confirmed, but the attempt returned the held node at every repetition. `filename_lookup` repeats after `ESTALE`, so the mount could return the held node first, and a second node only to the repetition. The bug would then need a concurrent rename or a locked former parent. The last component of `mkdir` or of a link's target is not repeated, and must be exempt. **Built:** 30 of 30 directories were right instead of none, and 1 of 30 beside continuous renames, without an `ESTALE` |
+| [getcwd-in-a-second-node](bugs/getcwd-in-a-second-node.md) | A move between parents can fail with `ESTALE`, and two nodes cannot be merged | `fs/dcache.c`: `d_splice_alias`, `__d_unalias`; `fs/namei.c`: `filename_lookup`, `filename_create`; `fs/d_path.c`: `getcwd` | **Holds only in part:** both facts are confirmed, but the attempt returned the held node at every repetition. `filename_lookup` repeats after `ESTALE`, so the mount could return the held node first, and a second node only to the repetition. The bug would then need a concurrent rename or a locked former parent. The last component of `mkdir` or of a link's target is not repeated, and must be exempt. **Built:** 30 of 30 directories were right instead of none, and 1 of 30 beside continuous renames, without an `ESTALE`. **Undone,** because it detached submounts |
 | [getcwd-after-repeated-rename](bugs/getcwd-after-repeated-rename.md) | The tree cannot be repaired while the rename holds its mutex | `fs/namei.c`: `do_renameat2`, `may_lookup`; `fs/dcache.c`: `__d_unalias`; `fs/fuse/dir.c`: `fuse_dentry_revalidate` | **Holds only in part:** confirmed once the repetition holds the mutex with an outdated tree. But the kernel releases the mutex between the two attempts and resolves both parents again, so a repair can run during that `GETATTR`. The test prevents repairs by hiding the mount point, which is a limit of the mount's access to itself and has no proof |
 | [unreadable-rename-sees-both-names](bugs/unreadable-rename-sees-both-names.md) | The lookups equal those of two `stat` calls, for which `ENOENT` would be wrong | `fs/namei.c`: `do_renameat2`, `filename_create`, `may_lookup`; `fs/fuse/dir.c`: `fuse_permission` | **Holds only in part:** the requests are equal, but `ENOENT` is right for a `stat` that began while the target was absent. The mount could delay later `GETATTR`s of the target's directory, and answer the earlier callers as of the source's lookup. That needs the target's state at that time, and a timeout, since not every `GETATTR` is followed by a lookup |
 | [read-only-mapping-is-outdated](bugs/read-only-mapping-is-outdated.md) | No request distinguishes a mapping from another reader | `fs/fuse/file.c`: `fuse_file_mmap` | **No proof, only two attempts.** `mmap` does send no request. A delegation for each reader gave right answers and was rejected for its cost. A prototype that recalls the readers that a `chown` reaches was right for one reader, but left 60 of 80 loads of four new readers outdated. A version without its round trip for unshared files was not built |

@@ -9,12 +9,13 @@ After the repair, `getcwd` gets `ENOENT` in one of them until it changes its dir
 **Partial fix.** After a rename within one parent, the lookup of the new name returns the held node, and the kernel moves its entry; `__d_unalias` needs no
 lock for that. It costs that lookup one more round trip.
 
-**Second partial fix.** After a move to another parent, the lookup returns the held node too, and the thread's next request shows whether the kernel has moved its entry (`LookupMoves`).
+**Undone attempt (`0ebc4747`).** After a move to another parent, the lookup returns the held node too, and the thread's next request shows whether the kernel has moved its entry (`LookupMoves`).
 If it has not, the kernel repeats the call, which gets a second node as before. On a late mount, both processes had the right path for 30 of 30 directories, instead of none.
-Beside continuous renames between directories it was 1 of 30, and no call got `ESTALE`. Other lookups are unaffected.
+Beside continuous renames between directories it was 1 of 30, and no call got `ESTALE`. It also missed calls that change a name, use `O_PATH`, or have `..` or a symbolic link.
+A tester model then found lookups that no request follows: that of a mount point, and `stat --cached=always`. The next lookup stalled for 1 s and returned a second node, and `d_invalidate`
+detached the mounts on and below the directory, in 5 of 5 runs with a hidden mount point. That loses a tmpfs, which is worse than a failed `getcwd`.
 
-**What remains.** A move to another parent beside such a rename or a locked former parent, and for 60 s after that, because the kernel repeats a call only once. The same holds for 10 s after an outdated lease,
-and for a call that changes a name, uses `O_PATH`, or has `..` or a symbolic link, whose next request shows no outcome. Within one parent, a lookup by a rename or an unreadable call, because `vfs_rename` succeeds without a request if both operands are one node.
+**What remains.** A move to another parent. Within one parent, a lookup by a rename or an unreadable call, because `vfs_rename` succeeds without a request if both operands are one node.
 
 While two mounts renamed held directories, a tester model found `/proc/self/fd/N` still wrong after 7 idle seconds in 3 of 25 rounds: twice "(deleted)", and once
 a former path. That probably has this cause, which was not confirmed.

@@ -117,16 +117,6 @@ SystemCall LeasedPaths::get_call(uint32_t thread_id) {
   return walk == nullptr ? SystemCall() : walk->call;
 }
 
-Task<bool> LeasedPaths::checks_found_directory(uint32_t thread_id) {
-  const std::shared_ptr<Walk> walk = get_walk(thread_id);
-  co_await read_paths(thread_id, *walk);
-  const SystemCall& call = walk->call;
-  co_return !walk->may_follow_parent() && walk->symlink_targets.empty() && !call.changes_name() &&
-      client_.get_runtime().get_time() >= repetition_deadline_ &&
-      (walk->searched_directory_id != 0 || call.is_stat() || call.changes_directory() ||
-       (call.opens_file() && !call.may_create_file()));
-}
-
 bool LeasedPaths::has_found_link_target(uint32_t thread_id) {
   const Walk* walk = find_walk(thread_id);
   return walk != nullptr && walk->has_found_link_target;
@@ -441,7 +431,6 @@ Task<> LeasedPaths::verify_steps(Walk& walk) {
   count_event<"fuse.outdated_lease_found">();
   walk.is_outdated = true;
   walk.has_refused_search = false;
-  repetition_deadline_ = client_.get_runtime().get_time() + kCleanupInterval;
   // The kernel repeats a resolution only once.
   client_.expire_leases();
   monitor_.start_checks();

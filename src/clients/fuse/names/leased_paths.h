@@ -57,9 +57,6 @@ class LeasedPaths {
   // Both describe the system call of the thread's latest lookup. The paths are empty if they are unreadable.
   SystemCall get_call(uint32_t thread_id);
   Task<std::vector<std::string>> read_call_paths(uint32_t thread_id);
-  // Whether the call only descends, requests the attributes of the directory that it has just found, and is repeated
-  // after ESTALE.
-  Task<bool> checks_found_directory(uint32_t thread_id);
   // Whether the thread's latest lookup is certain to be that of the target of a link.
   bool has_found_link_target(uint32_t thread_id);
   // Returns the mode and owner with which the kernel has checked the thread's current request, if they are known.
@@ -145,7 +142,6 @@ class LeasedPaths {
   LeasePrefetcher prefetcher_{client_, nodes_};
   boost::unordered_flat_map<uint32_t, std::shared_ptr<Walk>> walks_;  // By thread id.
   Instant next_cleanup_time_;
-  Instant repetition_deadline_;  // Until then, a call may be the repetition after an outdated lease.
 };
 
 }  // namespace hlfs

@@ -86,7 +86,6 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
   if (mount_.orphans.is_dropping(parent.id, name)) co_await mount_.orphans.wait_for_notification();
   if (!file) co_return Failure(std::move(file.error()));
   if (mount_.path_repair.is_resolving()) co_await mount_.path_repair.wait_for_move(get_file_id(*file));
-  if (is_directory(*file)) co_await mount_.lookup_moves.wait_for_move(get_file_id(*file));
 
   if (Node* node = find_own_private_node(caller, parent, name); node != nullptr && node->file_id == file->file_id()) {
     ++node->lookup_count;
@@ -102,11 +101,7 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
   }
   if (is_directory(*file) && visibility == NodeVisibility::kPublic &&
       mount_.nodes.find_entry(parent.id, name) == nullptr) {
-    if (Node* moved = co_await follow_rename(caller, parent, name, get_file_id(*file))) {
-      ++moved->lookup_count;
-      moved->permissions.record_reply(*file);
-      co_return NodeEntry{moved->id, std::move(*file)};
-    }
+    co_await follow_rename(caller, parent, name, get_file_id(*file));
   }
   NodeEntry entry = mount_.add_entry(caller, parent, name, std::move(*file), visibility);
   if (may_leave_hidden_reference(mount_.leased_paths.get_call(caller.thread_id), entry.attributes) &&
@@ -116,44 +111,32 @@ Task<Result<NodeEntry>> NameLookup::resolve_name(const Caller& caller, Node& par
   co_return entry;
 }
 
-// Gives `name` to a held node of the directory, because getcwd would fail in one of two nodes. The lookup's reply then
-// moves the kernel's entry. Returns the node if that can fail: __d_unalias needs no lock only within one parent.
-Task<Node*> NameLookup::follow_rename(const Caller& caller, const Node& parent, const std::string& name,
-                                      FileId directory_id) {
+// Gives `name` to a held node of the directory in the same parent, because getcwd would fail in one of two nodes. The
+// lookup's reply then moves the kernel's entry, for which __d_unalias needs no lock within one parent.
+Task<> NameLookup::follow_rename(const Caller& caller, const Node& parent, const std::string& name,
+                                 FileId directory_id) {
   const auto find_held_node = [&]() -> Node* {
     if (mount_.nodes.find_directory(parent.id, name, directory_id) != nullptr) return nullptr;
-    Node* held = nullptr;
     for (Node* node : mount_.nodes.find_nodes(directory_id)) {
-      if (node->is_private || node->is_being_changed || mount_.references.get_level(*node) < ReferenceLevel::kHeld)
-        continue;
-      if (node->parent_id == parent.id) return node;
-      if (mount_.lookup_moves.may_start_move() && !mount_.nodes.is_within(parent.id, node->id)) held = node;
+      if (node->parent_id == parent.id && !node->is_private && !node->is_being_changed &&
+          mount_.references.get_level(*node) >= ReferenceLevel::kHeld) {
+        return node;
+      }
     }
-    return held;
+    return nullptr;
   };
   const Node* held = find_held_node();
-  if (held == nullptr) co_return nullptr;
+  if (held == nullptr) co_return;
   const EntryName former_name = held->name;
-  const NodeId former_parent_id = held->parent_id;
   // vfs_rename would succeed without a request if the former name is its source.
-  if ((co_await mount_.processes.read_call(caller.thread_id)).may_rename()) co_return nullptr;
-  if (former_parent_id != parent.id && !co_await mount_.leased_paths.checks_found_directory(caller.thread_id)) {
-    co_return nullptr;
-  }
+  if ((co_await mount_.processes.read_call(caller.thread_id)).may_rename()) co_return;
   // The lookup may have used an outdated lease.
   const Result<EntryName> current_name = co_await mount_.client.get_directory_name(directory_id);
-  if (!current_name || *current_name != EntryName{parent.file_id, name}) co_return nullptr;
-  Node* node = find_held_node();
-  if (node == nullptr || node->name != former_name || node->parent_id != former_parent_id ||
-      mount_.path_repair.may_have_moved(*node)) {
-    co_return nullptr;
-  }
-  if (former_parent_id == parent.id) {
+  if (!current_name || *current_name != EntryName{parent.file_id, name}) co_return;
+  if (Node* node = find_held_node();
+      node != nullptr && node->name == former_name && !mount_.path_repair.may_have_moved(*node)) {
     mount_.nodes.move_entry(*node, parent.id, former_name.name, parent, name);
-    co_return nullptr;
   }
-  mount_.lookup_moves.start_move(caller.thread_id, *node, parent.id, name);
-  co_return node;
 }
 
 Task<Result<Attributes>> NameLookup::find_file(const Caller& caller, const Node& parent, const std::string& name) {

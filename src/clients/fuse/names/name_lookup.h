@@ -27,7 +27,7 @@ class NameLookup {
   Task<Result<NodeVisibility>> select_visibility(const Caller& caller, TargetLookup lookup,
                                                  const Result<Attributes>& file);
   Task<bool> is_renamed_source(const TargetLookup& lookup, const Attributes& file);
-  Task<Node*> follow_rename(const Caller& caller, const Node& parent, const std::string& name, FileId directory_id);
+  Task<> follow_rename(const Caller& caller, const Node& parent, const std::string& name, FileId directory_id);
   Node* find_own_private_node(const Caller& caller, const Node& parent, const std::string& name);
   void record_result(const Caller& caller, const Node& parent, const std::string& name, const NodeEntry* entry);
   Task<bool> has_mount_below(NodeId node_id);

@@ -11,7 +11,6 @@
 #include "fuse/content/reply_sizes.h"
 #include "fuse/names/entry_eviction.h"
 #include "fuse/names/leased_paths.h"
-#include "fuse/names/lookup_moves.h"
 #include "fuse/names/path_monitor.h"
 #include "fuse/nodes/link_counts.h"
 #include "fuse/nodes/node_references.h"
@@ -35,10 +34,7 @@ struct MountState {
       : client(client), kernel_cache(kernel_cache), processes(processes), options(options) {}
 
   // The first step of every request that can follow a path resolution.
-  void observe_request(const Caller& caller, Node& node) {
-    lookup_moves.observe_request(caller.thread_id, node);
-    references.observe_request(caller.thread_id, node);
-  }
+  void observe_request(const Caller& caller, Node& node) { references.observe_request(caller.thread_id, node); }
 
   // Returns ESTALE, after which the kernel resolves the path again, and gets the public node.
   Failure refuse_private_node(const Caller& caller, const Node& node);
@@ -70,7 +66,6 @@ struct MountState {
   ReplySizes sizes{nodes, kernel_cache, processes};
   NodeReferences references{client.get_runtime(), nodes, processes};
   OwnerMonitor owners{client, nodes, references, kernel_cache};
-  LookupMoves lookup_moves{client.get_runtime(), nodes, references};
   PathRepair path_repair{client, nodes, references, kernel_cache};
   PathMonitor paths{client, nodes, references, path_repair};
   LeasedPaths leased_paths{client, nodes, paths, processes, refused_calls};

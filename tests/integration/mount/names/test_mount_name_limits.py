@@ -9,7 +9,6 @@ import time
 
 import pytest
 
-from background_calls import repeat_in_background
 from known_issues import expect_failure
 from mount_support import expect_errno, get_working_directory
 from test_mount_isolation import AS_NOBODY, mount_in_pid_namespace, run_command
@@ -124,26 +123,19 @@ def test_user_mount_keeps_the_link_count_beside_lookups_of_the_removed_name(user
     assert count_failed_links(AS_NOBODY, map(user_cluster.get_mount, range(2)), removal, "watch") == 0
 
 
-@pytest.mark.parametrize("target, has_renames", [("done", False), ("archive/done", False), ("archive/done", True)])
-def test_getcwd_succeeds_under_the_old_and_the_new_name(start_cluster, tmp_path, target, has_renames):
-    """With `has_renames`, the kernel's rename mutex is usually held."""
-    cluster = start_cluster(1, 2)
-    first, second = tmp_path / "alias", cluster.get_mount(1)
-    for name in ("run", "archive", "0/file", "1"):
-        (second / name).mkdir(parents=True)
-
-    def move_file(index):
-        os.rename(first / f"{index % 2}/file", first / f"{1 - index % 2}/file")
-
-    with bind_privately(cluster.get_mount(0), first), contextlib.ExitStack() as stack:
+@pytest.mark.parametrize("target", ["done", "archive/done"])
+def test_getcwd_succeeds_under_the_old_and_the_new_name(mounted_cluster, directories, tmp_path, target):
+    first, second = tmp_path / "alias" / directories[0].name, directories[1]
+    (second / "run").mkdir()
+    (second / "archive").mkdir()
+    with bind_privately(mounted_cluster.get_mount(0), first.parent), contextlib.ExitStack() as stack:
         processes = [stack.enter_context(start_process("sleep", "infinity", cwd=first / "run"))]
-        with hide_mount_point(cluster.get_mount(0)):
+        with hide_mount_point(mounted_cluster.get_mount(0)):
             os.rename(second / "run", second / target)
-            with repeat_in_background(move_file) if has_renames else contextlib.nullcontext():
-                processes.append(stack.enter_context(start_process("sleep", "infinity", cwd=first / target)))
+            processes.append(stack.enter_context(start_process("sleep", "infinity", cwd=first / target)))
         time.sleep(2)  # Until the mount has repaired its tree.
         paths = [os.readlink(f"/proc/{process.pid}/cwd") for process in processes]
-    with expect_failure("getcwd-in-a-second-node", is_intermittent=True) if has_renames else contextlib.nullcontext():
+    with expect_failure("getcwd-in-a-second-node", is_intermittent=True) if "/" in target else contextlib.nullcontext():
         assert paths == [str(first / target)] * 2
 
 
