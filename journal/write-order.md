@@ -103,3 +103,9 @@ thread of the leader decrypts a whole stream; its copies for the followers still
 
 The timeout was also suspected of the low goodput of `benchmarks/overload.py write`. That was wrong: its files are single requests
 ([flow-control.md](flow-control.md#writes-at-ten-times-the-workers)).
+
+## Small writes behind uploads
+
+A tester model mixed writes of 4 MiB with small ones on an uplink of 100 Mbit/s. A small write that names a predecessor queues behind its payload, but expired after 2 s like any small request, and all its successors were
+refused: 1.7 to 2.0 times the necessary traffic. Every write with a predecessor is now renewed, and confirmed on the control connection.
+`SmallWritesBetweenUploadsOnASlowLinkAreSentOnceBesideAReader` took 10.7 s before, for a transfer of 5.4 s.

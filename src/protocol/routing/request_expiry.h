@@ -16,8 +16,11 @@ namespace hlfs {
 
 inline constexpr Duration kRequestLifetime = 2s;
 
-// The transfer of a large payload can outlast any lifetime, so its sender renews the request while it waits.
-inline bool is_renewable(size_t payload_bytes) { return payload_bytes > kMetadataPayloadBytes; }
+// The transfer of a large payload can outlast any lifetime, so its sender renews the request while it waits. A write
+// with a predecessor may queue behind such a payload.
+inline bool is_renewable(const proto::ShardRequest& request, size_t payload_bytes) {
+  return payload_bytes > kMetadataPayloadBytes || request.write().predecessor_id() != 0;
+}
 
 class RequestExpiry {
  public:

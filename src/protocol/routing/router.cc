@@ -260,7 +260,7 @@ Task<Status> Router::run_attempt(ShardId shard, ShardCall& call, proto::ShardRep
     Duration timeout = std::max<Duration>(call.deadline - send_time, 1ms);
     if (call.delivery != Delivery::kAtMostOnce) timeout = std::min(timeout, copy_timeout);
     TaskScope renewal;
-    if (call.delivery == Delivery::kExactlyOnce && is_renewable(call.payload.size()))
+    if (call.delivery == Delivery::kExactlyOnce && is_renewable(call.request, call.payload.size()))
       renewal.spawn(renew_request(call, timeout, progress_time, expiry));
     const Status status = co_await leaders_.send_request(call.request, reply,
                                                          {.timeout = timeout,

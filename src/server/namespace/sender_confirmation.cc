@@ -20,7 +20,7 @@ ChannelHandle find_client_channel(NamespaceShard& shard, uint64_t client_id) {
 
 // On the connection of a large write, the answer would queue behind the sender's other payloads.
 ChannelHandle select_channel(NamespaceShard& shard, const Request& request) {
-  if (is_renewable(request.call.get_payload().size())) {
+  if (is_renewable(request.message, request.call.get_payload().size())) {
     if (ChannelHandle channel = find_client_channel(shard, request.message.client_id())) return channel;
   }
   return request.call.get_channel();

@@ -27,7 +27,7 @@ Status check_expiry(const Shard& shard, const Request& request, const proto::Ino
   const uint64_t foreign_version =
       inode.writer_id() == message.client_id() ? inode.writer_base_version() : inode.attributes().data_version();
   const bool may_expire =
-      is_renewable(request.call.get_payload().size()) || foreign_version > message.known_data_version();
+      is_renewable(message, request.call.get_payload().size()) || foreign_version > message.known_data_version();
   return may_expire ? check_sender_waiting(shard, request) : check_sender_connected(request);
 }
 
@@ -178,8 +178,9 @@ bool may_have_early_time(NamespaceShard& shard, const Request& request) {
   const proto::ShardRequest& message = request.message;
   // The predecessor's check also covers this write, because modify_time does not decrease. That of a large write has
   // often finished during the transfer.
-  const bool is_covered = find_running_predecessor(shard, message) != nullptr ||
-                          (message.write().predecessor_id() != 0 && is_renewable(request.call.get_payload().size()));
+  const bool is_covered =
+      find_running_predecessor(shard, message) != nullptr ||
+      (message.write().predecessor_id() != 0 && request.call.get_payload().size() > kMetadataPayloadBytes);
   if (!message.write().has_write_time() || is_covered) return false;
   return Duration(shard.router.get_clock().get_wall_time() - message.hybrid_time()) > kClockLagTolerance;
 }

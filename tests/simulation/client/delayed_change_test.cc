@@ -330,6 +330,27 @@ TEST_F(SenderConfirmationTest, QueuedBlocksOfASlowWriterDoNotDelayAReader) {
   EXPECT_OK(*status_);
 }
 
+TEST_F(SenderConfirmationTest, SmallWritesBetweenUploadsOnASlowLinkAreSentOnceBesideAReader) {
+  constexpr uint64_t kBlockCount = 16;
+  cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 12'500'000);
+  const Instant start_time = simulator_.get_time();
+  const auto write_blocks = [this]() -> Task<Status> {
+    for (uint64_t index = 0; index < kBlockCount; ++index) {
+      HLFS_CO_TRY(
+          co_await file_->write((index + 1) * kTransferBlockBytes, Buffer(std::string(kTransferBlockBytes, 'l'))));
+      HLFS_CO_TRY(co_await file_->write(index * 1000, Buffer("index")));
+    }
+    co_return co_await file_->flush();
+  };
+  tasks_.spawn(store_result(write_blocks(), status_));
+  while (!status_) {
+    ASSERT_OK(run_task(second_.get_attributes("/file")));
+    simulator_.run_for(100ms);
+  }
+  EXPECT_OK(*status_);
+  EXPECT_LT(to_seconds(simulator_.get_time() - start_time), 1.2 * kBlockCount * kTransferBlockBytes / 12'500'000);
+}
+
 TEST_F(SenderConfirmationTest, SmallWritesThatFillASlowLinkFinishBesideAReader) {
   ASSERT_OK(run_task(file_->truncate(kTransferBlockBytes)));
   cluster_.get_network().limit_bandwidth(first_machine_.get_process(), 125'000);
