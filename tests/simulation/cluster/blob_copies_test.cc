@@ -159,7 +159,8 @@ TEST_P(FullHolderCopiesTest, LostSubstituteCopiesAreReplacedWhileTheHoldersAreFu
   run_for(30s);
   const auto knows_all_blobs = [this](size_t index) {
     const ReplicaHost& host = *cluster_->get_server(holders_[index]).find_server()->find_replica_host();
-    return host.get_status(ShardId{0})->missing_blob_count() == kFileCount;
+    const auto status = host.get_status(ShardId{0});
+    return status->applied_index() == status->commit_index() || status->missing_blob_count() == kFileCount;
   };
   if (!knows_all_blobs(1) && !knows_all_blobs(2)) GTEST_SKIP() << "known issue: lost-substitute-copy-is-not-replaced";
   const ExpectedEvents events{"replication.substitute_copies_fetched"};
