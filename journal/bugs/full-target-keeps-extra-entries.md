@@ -8,3 +8,6 @@ Status: fixed
   has changed or cannot be listed. The second run now succeeds.
 - **Cost:** Up to two more listings of the source and one of the target, in a run that fails. That walk does not remove an entry that changes its type.
 - **Test:** `test_sync_removals.py::test_sync_frees_the_space_of_each_directory_of_a_full_target`.
+
+**Regression of the fix.** A tester model found that the second walk released the first one's root while the run no longer counted as stopped. That recorded the root as finished, so the next import skipped
+two exchanged files of equal size and `mtime`. The root is now released before. `test_sync_full_cluster.py` failed without that.

@@ -78,6 +78,7 @@ class TreeSynchronizer {
   void scan_full_target() {
     if (!options_.deletes_extra_entries || !parts_ || run_.may_lack_files() || !run_.deferred_paths.empty()) return;
     remover_.discard_extra_entries();
+    parts_.reset();  // While the run is stopped, the release of the root's visit does not record it as finished.
     listings_hash_ = 0;
     run_.is_scanning = true;
     if (!run_.is_stopped()) run_.record_status(run_.root_paths, sync_root());
