@@ -38,7 +38,7 @@ The others were rejected by reasoning, and not built.
 | **Passive voters** | Chosen |
 
 A first design missed that a passive voter with the longest log blocks every election that needs it: it may not lead, and votes for no shorter log. The leader therefore sends it an
-entry only once that is committed, or has been on two active voters for a tick.
+entry only once that is committed, or has been on two active voters for a tick. It [still blocks](bugs/passive-voter-with-longest-log-blocks.md) if both of those fail.
 
 ## Replacing a voter
 

@@ -32,6 +32,6 @@ and 3 starts last. The files are lost. Two damaged disks exceed the [assumptions
 Release 0.3.0 waited there too, except beside two down voters. A rebuild alone, and a restart after its start, wait for nobody.
 
 **Limits.** Two old disks, of which one may be a rebuild that was interrupted after its first entries, can still lose writes, as in 0.3.0.
-If the only remaining copy is on a voter that is still passive, the shard waits until `hlfs cluster recover` names an active one.
+If the only remaining copy is on a voter that is still passive, the shard [waits](passive-voter-with-longest-log-blocks.md) until `hlfs cluster recover` names an active one.
 
 **Tests.** `RaftHiddenCommitTest`; `test_old_and_empty_disk.py`, which lost 40 and 17 of 40 files without the fix.

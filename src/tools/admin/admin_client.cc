@@ -86,6 +86,12 @@ Status check_same_cluster(const proto::ClusterMap& map, const Address& address, 
 
 // Whether a group waits for an operator because server `id` and others have lost their logs.
 bool is_empty_voter(const ClusterSnapshot& snapshot, uint32_t id) {
+  const StatusIndex statuses = index_statuses(snapshot);
+  const auto needs_passive_leader = [&](const proto::ShardRecord* group) {
+    return find_leader(*group, statuses).replica == nullptr &&
+           contains_id(RemainingLogs(*group, statuses, {}).list_empty_voters_beside_passive_log(), id);
+  };
+  if (std::ranges::any_of(list_groups(*snapshot.map), needs_passive_leader)) return true;
   return std::ranges::any_of(snapshot.servers, [id](const Result<proto::ServerStatus>& status) {
     return status && std::ranges::any_of(status->replicas(), [id](const proto::ReplicaStatus& replica) {
              return contains_id(replica.empty_voters(), id);

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "admin/cluster_restore.h"
+#include "admin/longest_log.h"
 #include "cluster_map/map_queries.h"
 
 namespace hlfs {
@@ -267,6 +268,10 @@ class HealthCheck {
       if (replica->voters_size() == 2 && has_two_survivors) std::ranges::copy_if(replica->voters(), output, is_down);
     }
     if (awaited_servers.empty()) {
+      const std::vector<ServerId> empty_voters =
+          RemainingLogs(group, statuses_, {}).list_empty_voters_beside_passive_log();
+      if (!empty_voters.empty())
+        return add_group_cause("SHARD_LOGS_LOST", group, "servers {} have no log", fmt::join(empty_voters, ", "));
       add_group_cause(group.id() == kMapShard ? "MAP_UNAVAILABLE" : "SHARD_NO_LEADER", group,
                       "servers {} have no leader", fmt::join(list_voters(group), ", "));
     } else {

@@ -69,6 +69,23 @@ bool RemainingLogs::is_every_member_empty() const {
   return longest_ == nullptr && std::ranges::all_of(list_hosts(group_), [this](ServerId id) { return is_empty(id); });
 }
 
+std::vector<ServerId> RemainingLogs::list_empty_voters_beside_passive_log() const {
+  if (longest_ == nullptr || !contains_id(longest_->passive_voters(), longest_server_)) return {};
+  std::vector<ServerId> empty_voters;
+  for (const ServerId id : voters_) {
+    if (is_down(id) || contains_id(longest_->passive_voters(), id)) continue;
+    const proto::ReplicaStatus* replica = find_replica(statuses_[id], group_.id());
+    if (is_empty(id)) {
+      empty_voters.push_back(id);
+    } else if (replica != nullptr && replica->last_written().term() == longest_->last_written().term() &&
+               replica->last_written().index() == longest_->last_written().index()) {
+      return {};
+    }
+  }
+  if (empty_voters.size() < 2) empty_voters.clear();
+  return empty_voters;
+}
+
 bool RemainingLogs::lacks_majority() const {
   const auto lost_count = std::ranges::count_if(voters_, [this](ServerId id) { return is_down(id) && is_named(id); });
   return longest_ != nullptr && lost_count > 1 && 2 * lost_count >= std::ssize(voters_);

@@ -27,6 +27,9 @@ class RemainingLogs {
   bool lacks_majority() const;
   // Whether every member is up, and has neither a log nor rows.
   bool is_every_member_empty() const;
+  // Returns the empty voters if there are two or more, and only passive voters have the longest log. Such a group
+  // elects nobody: an empty voter votes for no shorter log, and a passive one campaigns only after a recovery.
+  std::vector<ServerId> list_empty_voters_beside_passive_log() const;
   // Requires a result of find_server_to_promote().
   const proto::LogPosition& get_longest_position() const { return longest_->last_written(); }
 

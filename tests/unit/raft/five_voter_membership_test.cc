@@ -1,5 +1,6 @@
 // Exclusions and replacements in a group that keeps five voters. See journal/passive-voters.md.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scripted_group.h"
 #include "support/expected_events.h"
@@ -178,6 +179,76 @@ TEST_F(RaftFiveVoterTest, PassiveVoterNeverHasTheLongestLog) {
   group_.should_hold = {};
   restart_servers({1, 2, 3, 4});
   expect_commit();
+}
+
+// Servers 0, 2 and the passive server 3 commit an entry. Then servers 0 and 2 fail, and servers 1 and 4 return.
+class RaftPassiveLongestLogTest : public RaftFiveVoterTest {
+ protected:
+  void SetUp() override {
+    exclude_servers({3});
+    set_isolated({1, 4});
+    set_isolated({3}, false);
+    group_.get_node(0).set_membership_frozen(true);  // The entry precedes the end of the exclusion.
+    index_ = group_.propose(0, "acknowledged");
+    for (int count = 0; count < 15 && group_.get_node(0).get_commit_index() < index_; ++count)
+      group_.run_for(group_.options.tick_interval);
+    ASSERT_GE(group_.get_node(0).get_commit_index(), index_);
+    ASSERT_THAT(get_configuration(3).excluded_voters(), ElementsAre(3));
+    set_isolated({0, 2});
+    set_isolated({1, 4}, false);
+  }
+
+  void expect_acknowledged_entry() {
+    const RaftLog& log = group_.get_node(expect_commit()).get_log();
+    ASSERT_GE(log.get_last_index(), index_);
+    EXPECT_EQ(log.get_entry(index_).command(), "acknowledged");
+  }
+
+  LogIndex index_ = 0;
+};
+
+// An expected failure: journal/bugs/passive-voter-with-longest-log-blocks.md.
+TEST_F(RaftPassiveLongestLogTest, ThreeIntactVotersElectALeader) {
+  group_.run_for(30s);
+  const bool has_leader = group_.get_node(3).get_leader().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_leader), "has_leader");
+}
+
+TEST_F(RaftPassiveLongestLogTest, ReturnOfAnActiveVoterKeepsTheEntry) {
+  group_.run_for(10s);
+  restart_servers({2});
+  expect_acknowledged_entry();
+}
+
+TEST_F(RaftPassiveLongestLogTest, OverrideKeepsTheEntry) {
+  group_.run_for(10s);
+  for (const uint32_t id : {1, 3, 4}) group_.get_node(id).force_recovery({ServerId{0}, ServerId{2}}, group_.now);
+  expect_acknowledged_entry();
+}
+
+// If server 3 campaigned, server 4 would forget its vote, and be confirmed by three voters that lack the new term.
+TEST_F(RaftPassiveLongestLogTest, OldDiskGivesNoTermTwoLeaders) {
+  const RaftNode::DurableState old_disk = group_.members[4].disk;
+  const Term old_term = group_.get_node(3).get_term();
+  const auto is_request_to_server_1 = [](const auto& message) {
+    return message.has_vote_request() && !message.vote_request().is_pre_vote() && message.receiver() == 1;
+  };
+  group_.should_hold = is_request_to_server_1;
+  for (int count = 0; count < 200 && group_.get_node(4).get_term() == old_term; ++count)
+    group_.run_for(group_.options.tick_interval);
+  const std::vector<proto::RaftMessage> delayed_requests = std::exchange(group_.held_messages, {});
+  group_.members[3].is_paused = true;
+  set_isolated({3});
+  set_isolated({0, 2}, false);
+  group_.should_hold = [](const auto& message) { return message.receiver() == 1 && !message.has_probe(); };
+  group_.members[4].disk = old_disk;
+  restart_servers({4});
+  const uint32_t leader = group_.wait_for_leader();
+  set_isolated({0, 2, 4});
+  set_isolated({3}, false);
+  group_.held_messages = delayed_requests;
+  group_.deliver_held_messages();
+  EXPECT_FALSE(group_.get_node(3).is_leader() && group_.get_node(3).get_term() == group_.get_node(leader).get_term());
 }
 
 TEST_F(RaftFiveVoterTest, TwoEmptyDisksAwaitTheExcludedVoter) {
