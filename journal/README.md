@@ -167,6 +167,7 @@ Each bug has a file in `bugs/` with its status, cause, fix and test. [correctnes
 | [loss-fix-figures](loss-fix-figures.md) | The main job before and after the fixes of copies, late writes and recalls |
 | [speed-figures](speed-figures.md) | The main job on one machine, before and after the changes for speed |
 | [service-figures](service-figures.md) | The main job on one machine, before and after the fixes of service |
+| [final-figures](final-figures.md) | The main job and a bulk removal on one machine, before and after the last fixes |
 | [where-time-goes](where-time-goes.md) | The main job on 160 machines beside its limits, before and after the changes for speed |
 | [client-count-scaling](client-count-scaling.md) | What grows with the number of clients, in the simulator |
 | [final-promise-check](final-promise-check.md) | The promises, checked again with five voters, delegations and snapshots |

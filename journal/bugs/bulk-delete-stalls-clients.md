@@ -1,5 +1,5 @@
 # The removal of a large tree raises the other clients' p99 to seconds
-Status: improved; the aim of at most twice the p99 is not confirmed
+Status: improved; the aim of at most twice the p99 is [missed in three of six runs](../final-figures.md)
 
 - **Found by:** a tester model.
 - **Symptom:** one `hlfs rm -r` of a million files raised the p99 of another client's mutations from 3.6 ms to 1,278.
