@@ -109,3 +109,7 @@ The timeout was also suspected of the low goodput of `benchmarks/overload.py wri
 A tester model mixed writes of 4 MiB with small ones on an uplink of 100 Mbit/s. A small write that names a predecessor queues behind its payload, but expired after 2 s like any small request, and all its successors were
 refused: 1.7 to 2.0 times the necessary traffic. Every write with a predecessor is now renewed, and confirmed on the control connection.
 `SmallWritesBetweenUploadsOnASlowLinkAreSentOnceBesideAReader` took 10.7 s before, for a transfer of 5.4 s.
+
+The same tester then wrote 60 scattered records of 4 KiB to each of 200 files. Up to 64 small requests of each file were in flight, and expired in the connection's queue: 131 s and 9.9 times the traffic at 30 Mbit/s.
+Release 0.3.0, which sent them unordered, collapsed too. A client now has at most 512 KiB of small writes in flight behind predecessors; the others wait for their predecessor's reply.
+`ScatteredSmallWritesOfManyFilesAreWrittenAtTheRateOfTheLink` timed out before.

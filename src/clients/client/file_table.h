@@ -85,6 +85,7 @@ class FileTable {
   Notifier write_finished_;
   uint64_t last_handle_id_ = 0;
   uint64_t last_write_id_ = 0;
+  size_t pipelined_bytes_ = 0;  // Of the small writes that are in flight behind a predecessor.
   // Each task owns a reference to its file.
   TaskScope background_tasks_;  // Unlike write_tasks_, these do not delay a shutdown.
   TaskScope write_tasks_;

@@ -9,6 +9,10 @@ namespace {
 // The window of one file: its writers wait beyond either limit.
 constexpr size_t kWindowWriteCount = 64;
 constexpr size_t kWindowBytes = 16 * kTransferBlockBytes;
+// Of all files' small writes that are in flight behind a predecessor. They need no transfer budget, and in a longer
+// queue they would expire together with their renewals.
+constexpr size_t kMaximumPipelinedBytes = 512 << 10;
+constexpr size_t kRequestHeaderBytes = 256;
 constexpr Duration kWriteRetryDelay = 100ms;
 
 Failure make_overdue_error(FileId file_id) {
@@ -174,6 +178,8 @@ Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
   // small ones.
   int remaining_attempt_count = needs_bulk_lane ? 1 : 2;
   uint64_t refused_predecessor_id = 0;
+  const size_t pipelined_bytes =
+      write.data.size() > kMetadataPayloadBytes ? 0 : write.data.size() + kRequestHeaderBytes;
   while (write.sequence > failed_sequence_) {
     const PendingWrite* const predecessor = writes_.find_predecessor(write, attributes_.size());
     if (predecessor == nullptr) break;
@@ -184,11 +190,14 @@ Task<ShardResult> FileState::write_in_order(const PendingWrite& write) {
     const auto running = running_writes_.find(predecessor->sequence);
     if (running == running_writes_.end() || running->second.write_id == refused_predecessor_id ||
         remaining_attempt_count == 0 || !write.properties.byte_mask.empty() ||
-        (needs_bulk_lane && running->second.lane != Lane::kBulk)) {
+        (needs_bulk_lane && running->second.lane != Lane::kBulk) ||
+        table_.pipelined_bytes_ + pipelined_bytes > kMaximumPipelinedBytes) {
       co_await write_advanced_.wait();
       continue;
     }
     const RunningWrite running_predecessor = running->second;
+    table_.pipelined_bytes_ += pipelined_bytes;
+    const ScopeGuard on_reply([this, pipelined_bytes] { table_.pipelined_bytes_ -= pipelined_bytes; });
     ShardResult reply = co_await call_write(write, running_predecessor);
     if (!has_error(reply, ErrorCode::kPastEndOfFile)) co_return reply;
     count_event<"client.write_repeated_after_predecessor">();
