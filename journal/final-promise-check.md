@@ -134,3 +134,25 @@ operations were linearizable, no client got an error, and fsck was clean. A firs
 
 The target of 100,000 on the final code was not reached. The campaign damages the disks of one server at a time, also with five voters. 62 of the 122 mutations were run, and all are detected.
 Two changes of the product followed the records above: that fix, and the removal of the [early lookup](early-operand-lookup.md).
+
+## The check after the last fixes
+
+A tester model that wrote none of the code repeated the check on `9b045be5`. Each run had 4 processors of a loaded machine, and its data on a tmpfs. No record has a lost change or a wrong answer.
+
+| Method | Faults | Checked | Planted violations |
+|---|---|---|---|
+| `check_promises.py`, seeds 2745 and 2747 | 30, of which 23 began during a rebalance; 4 restores | 270,525 operations are linearizable; 64,327 checks of jobs and snapshots | 30 of 30 rejected |
+| The second checker, two runs | 43 of 29 kinds, with full disks and corrupt logs, rows and blobs; 10 joins, 11 removals and 17,691 moves | 471,498 operations are linearizable; 265,738 checks of paths; fsck is clean | 106 of 106 rejected |
+| Upgrades from 0.1.0, 0.2.0 and 0.3.0, also after a kill in a growth or removal | | Trees, snapshots and acknowledged changes are intact in 40 of 40 scenarios | A damaged tree is rejected |
+
+The second checker reported two waits, neither of which was reproduced separately:
+
+- Six shards had no leader while two servers were isolated, about 2 s after a join. The failure domains had had three, one and one servers, which gives three voters. By the logs, the fourth voter had its replica and the fifth did not,
+  so the two were half of the voters. The record lacks the configurations themselves. The other 30 probes during a fault finished within 5 s.
+- After TCP resets, a removal exceeded the checker's 70 s, and then finished. A failed check of surplus blobs is repeated after up to a minute.
+
+The same checks ran on `1cb5ede3`, which lacks one change of the client: no violation in 774,778 operations. One of its 40 upgrades failed, because a directory's times were 1.1 s later than 0.1.0 had reported.
+That is probably the [lag of that release](bugs/directory-times-lag.md), which alone gave an outdated `mtime` in 2 of 288 rounds.
+
+**The records cannot decide** what a real power loss keeps, anything at the user's size or on separate machines, most time limits, steps of the wall clock above a minute, or the [known issues](../docs/known-issues.md).
+Nor do they decide the promises about commands, status, metrics, security and installation.
