@@ -154,5 +154,5 @@ The second checker reported two waits, neither of which was reproduced separatel
 The same checks ran on `1cb5ede3`, which lacks one change of the client: no violation in 774,778 operations. One of its 40 upgrades failed, because a directory's times were 1.1 s later than 0.1.0 had reported.
 That is probably the [lag of that release](bugs/directory-times-lag.md), which alone gave an outdated `mtime` in 2 of 288 rounds.
 
-**The records cannot decide** what a real power loss keeps, anything at the user's size or on separate machines, most time limits, steps of the wall clock above a minute, or the [known issues](../docs/known-issues.md).
+**The records cannot decide** what a real power loss keeps, anything at the user's size or on separate machines, most time limits, steps of the wall clock, or the [known issues](../docs/known-issues.md).
 Nor do they decide the promises about commands, status, metrics, security and installation.
