@@ -42,3 +42,14 @@ Seven scripts of fixed bugs no longer reached their trigger at `f9544ce`. With t
 | [Latent damage erases a shard](bugs/latent-row-damage.md) | One shard per server | 3,600 of 3,600 files stay |
 | [A missing file discards data](bugs/missing-file-discards-data.md) | One shard, and no return to an older copy of the directory, which a server now refuses | 1,500 of 1,500 names in all three cases |
 | [The map outgrows a log entry](bugs/map-outgrows-log-entry.md) | It keeps the map group's five members running | No server exits. With the others stopped, changes are refused once the map has 3 MiB, after about 250 |
+
+At `9b045be5`, four more scripts no longer reach their trigger.
+
+| Script | Reason | Adapted copy |
+|---|---|---|
+| Two of `cluster recover` after three exclusions | Excluded voters stay in their group, so the three servers with logs continue without the command | 400 of 400 files are right in each, and no rename is lost |
+| `server.conf` in the data directory | The server refuses that witness directory, which is the fix | All five servers refuse |
+| A copy that replaces a target symlink | The command refuses its relative path through a local symlink | None was run |
+
+The cleanup of those scripts can abort another mount: it aborts a FUSE connection by its id after a SIGTERM, although the unmount has freed that id. Two new mounts of a concurrent test run ended without any log
+or sanitizer report while such a script stopped mounts with unsent writes. That cause is inferred; 3,877 rounds of one of the two tests' workload did not repeat it.
