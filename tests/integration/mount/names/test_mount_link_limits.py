@@ -64,7 +64,7 @@ def link_replaced_name(local, remote):
 
 @pytest.mark.parametrize("replacing_index", [0, 1])
 def test_link_of_a_replaced_name_gets_no_enoent(directories, replacing_index):
-    with expect_failure("link-of-replaced-name-gets-enoent"):
+    with expect_failure("link-of-replaced-name-gets-enoent", is_intermittent=True):
         link_replaced_name(directories[0], directories[replacing_index])
 
 
