@@ -8,3 +8,6 @@ add_test(NAME simulation_regressions
 add_test(NAME directed_counters
          COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/check_directed_counters.py $<TARGET_FILE:simulation_campaign>)
 set_tests_properties(simulation_campaign simulation_regressions PROPERTIES TIMEOUT 1800 RUN_SERIAL ON)
+# An expected failure: journal/bugs/restart-beside-hung-leader-blocks.md.
+add_test(NAME simulation_campaign_known_issue COMMAND simulation_campaign --replay 28953)
+set_tests_properties(simulation_campaign_known_issue PROPERTIES SKIP_RETURN_CODE 1)
